@@ -1,6 +1,6 @@
 //! Parameters of a node.
 
-use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::PAGES_PER_BLOCK;
@@ -9,7 +9,7 @@ use qblock_protocol::timeouts::{CREDIT_TIMEOUT, PENDING_TIMEOUT, STAGE_TIMEOUT};
 use qblock_quorum::ClusterConfig;
 use qblock_store::StoreConfig;
 
-use crate::MembershipConfig;
+use crate::{MembershipConfig, RuntimeFile, WitnessFile};
 
 /// Parameters of [`Node::open`](crate::Node::open).
 #[derive(Clone, Debug)]
@@ -18,8 +18,9 @@ pub struct NodeConfig {
     pub description: NodeDescription,
     /// The name in the node's certificate. If set, the store of another node is refused.
     pub name: Option<String>,
-    /// A file outside the data directory, in which the node keeps its latest log position (R9).
-    pub witness_path: Option<PathBuf>,
+    /// Without it, every start counts as a reboot (R9).
+    pub runtime_file: Option<Rc<dyn RuntimeFile>>,
+    pub witness_file: Option<Rc<dyn WitnessFile>>,
     pub store: StoreConfig,
     /// Equal for the nodes whose files share a filesystem, if that is known.
     pub filesystem_id: Option<u64>,
@@ -58,7 +59,8 @@ impl NodeConfig {
         Self {
             description,
             name: None,
-            witness_path: None,
+            runtime_file: None,
+            witness_file: None,
             store,
             filesystem_id: None,
             cluster,

@@ -58,7 +58,7 @@ pub(crate) async fn serve_while_disk_works<F: Future>(
             let pending_count = replica.store.count_refused_overwrites();
             let witness_sample = [
                 OperationCounts { pending_count, completed_count: 0 },
-                replica.log.get_witness_file_counts(),
+                replica.log.position_files().get_witness_file_counts(),
             ];
             let stalled_count = (detector.handle_sample(disk.get_counts()))
                 .max(witness_detector.handle_sample(witness_sample));

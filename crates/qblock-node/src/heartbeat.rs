@@ -20,7 +20,8 @@ use crate::journal::Change;
 use crate::map_observer::MapObserver;
 use crate::membership::{
     MetadataChange, Registration, check_for_duplicate, check_incarnation, check_witness,
-    drop_cached_copies, request_incarnation, run_rollback_check, wait_for_removal,
+    drop_cached_copies, handle_leader_state, request_incarnation, run_position_reports,
+    wait_for_removal,
 };
 use crate::missing_copies::MissingCopies;
 use crate::planner::Planning;
@@ -58,7 +59,7 @@ pub(crate) async fn run_incarnations(sender: &HeartbeatSender) -> Result<Infalli
             () = wait_for_removal(replica, member.node_id) => return Err(NodeError::Removed),
             () = replica.identity.member_lost.notified() => {}
             Err(error) = heartbeats => return Err(error),
-            never = run_rollback_check(replica, member, &probe_passed) => match never {},
+            never = run_position_reports(replica, member, &probe_passed) => match never {},
             never = run_outcome_reports(replica, &reply_applied) => match never {},
         }
     }
@@ -200,7 +201,11 @@ async fn send_heartbeats(
             // State that cannot be stored would accumulate in memory.
             Ok(Ok(_)) if request.report.disk_stall_seconds.is_some() => None,
             Ok(Ok(reply)) => {
-                apply_reply(sender, reply);
+                let revision = apply_reply(sender, reply);
+                // Only then has the leader checked that it still leads.
+                if !request.report.is_confirmed {
+                    handle_leader_state(replica, revision);
+                }
                 if std::mem::take(&mut is_first_reply) {
                     schedule_release(replica, replica.store.list_group_ids());
                 }
@@ -219,11 +224,14 @@ async fn send_heartbeats(
     }
 }
 
-fn apply_reply(sender: &HeartbeatSender, reply: HeartbeatReply) {
+/// Returns the revision of the reply's update.
+fn apply_reply(sender: &HeartbeatSender, reply: HeartbeatReply) -> Revision {
     let replica = &*sender.replica;
     reply.witnesses.into_iter().for_each(|witness| check_witness(replica, witness));
     let whole_state = reply.encoded_state.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-    replica.cluster.merge_state(whole_state.unwrap_or(reply.update));
+    let update: StateUpdate = whole_state.unwrap_or(reply.update);
+    let revision = update.revision;
+    replica.cluster.merge_state(update);
     let quota_bytes = replica.config.description.quota_bytes;
     if replica.journal.get_acknowledged_quota_bytes() != Some(quota_bytes) {
         replica.journal.append(Change::AcknowledgedQuota(quota_bytes));
@@ -232,6 +240,7 @@ fn apply_reply(sender: &HeartbeatSender, reply: HeartbeatReply) {
     replica.pacer.assign_replacement_rate(reply.replacement_bytes_per_second);
     sender.planning.record_cluster_space(reply.space);
     replica.events.purge_needed.notify_one();
+    revision
 }
 
 /// Returns the refusal's message if the node can carry on.

@@ -2,21 +2,22 @@
 
 use std::cell::{Cell, RefCell};
 
+use qblock_protocol::message::position::StoredPosition;
 use qblock_protocol::message::session::{LogPosition, Witness};
-use qblock_protocol::{GroupEntry, Member, NodeId, REPLICA_COUNT, Revision};
-use qblock_rpc::ServerConnection;
+use qblock_protocol::{GroupEntry, Member, NodeId, REPLICA_COUNT, Revision, guard};
 use qblock_store::Store;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tokio::sync::Notify;
 
-use crate::membership::{EarlyCallers, Fences};
+use crate::membership::{BootEntries, EarlyCallers};
 
 /// Progress of the check that the disk was not rolled back before this start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum RollbackCheck {
     #[default]
     Pending,
-    /// Every reachable controller and partner has been asked for its witness.
+    /// Every reachable partner and witness has been asked to compare the log.
     Completed,
     /// The incarnation was requested after this start, so it has no history to lose.
     NotRequired,
@@ -28,8 +29,10 @@ struct Eligibility {
     /// `None` while the node needs a new incarnation.
     member: Option<Member>,
     rollback_check: RollbackCheck,
-    /// Partners whose witness of this node has been compared since this start.
-    compared_members: FxHashSet<Member>,
+    /// Whether one partner's reply suffices in each group.
+    is_confirmed: bool,
+    /// What each holder that has compared this start last stored about it.
+    stored_positions: FxHashMap<Member, StoredPosition>,
 }
 
 pub(crate) enum IdentityEvent {
@@ -37,8 +40,10 @@ pub(crate) enum IdentityEvent {
     Granted(Member),
     /// The disk is empty, damaged or rolled back.
     Lost,
-    /// A partner's witness shows no rollback, or `Lost` has preceded this event.
-    Compared(Member),
+    /// The holder has found no rollback, and has stored a position of this start.
+    Compared(Member, StoredPosition),
+    /// The log of this incarnation lacks no vote that only one other member shares.
+    Confirmed(Member),
     /// The rollback check of this incarnation has asked every reachable process.
     CheckEnded(Member),
 }
@@ -51,9 +56,16 @@ impl Eligibility {
                 self.member = Some(member);
             }
             IdentityEvent::Lost => {
-                (self.member, self.rollback_check) = (None, RollbackCheck::NotRequired)
+                *self = Self {
+                    rollback_check: RollbackCheck::NotRequired,
+                    is_confirmed: true,
+                    ..Self::default()
+                };
             }
-            IdentityEvent::Compared(partner) => _ = self.compared_members.insert(partner),
+            IdentityEvent::Compared(holder, stored) => {
+                _ = self.stored_positions.insert(holder, stored)
+            }
+            IdentityEvent::Confirmed(member) => self.is_confirmed |= self.member == Some(member),
             IdentityEvent::CheckEnded(member) if self.member == Some(member) => {
                 self.rollback_check = RollbackCheck::Completed
             }
@@ -66,7 +78,13 @@ impl Eligibility {
             && match self.rollback_check {
                 RollbackCheck::Pending => false,
                 RollbackCheck::Completed => {
-                    members.iter().any(|member| self.compared_members.contains(member))
+                    let mut partners = members.iter().filter(|&&it| Some(it) != self.member);
+                    let has_replied = |partner| self.stored_positions.contains_key(partner);
+                    if self.is_confirmed || !guard!("R9.reboot-needs-both-partners") {
+                        partners.any(has_replied) || !guard!("R9.start-needs-one-partner")
+                    } else {
+                        partners.all(has_replied)
+                    }
                 }
                 RollbackCheck::NotRequired => true,
             }
@@ -78,15 +96,15 @@ pub(crate) struct Identity {
     eligibility: RefCell<Eligibility>,
     pub member_lost: Notify,
     pub boot: Cell<LogPosition>,
-    /// The fences that this start recovered, until the rollback check takes them.
-    pub boot_fences: Cell<Fences>,
+    /// Empty unless the log has uncertified votes.
+    pub boot_entries: RefCell<BootEntries>,
+    /// Whether the node has merged a state that the leader read after this start.
+    pub has_leader_state: Cell<bool>,
     /// The highest revision that the disk had at this start.
     pub boot_revision: Cell<Revision>,
     /// The latest witness that arrived while the node had no incarnation.
     pub early_witness: Cell<Option<Witness>>,
     pub early_callers: EarlyCallers,
-    /// The connections that have named a lost position before their `Hello`. Each suspends voting.
-    awaited_hellos: RefCell<Vec<ServerConnection>>,
 }
 
 impl Identity {
@@ -96,11 +114,11 @@ impl Identity {
             eligibility: RefCell::default(),
             member_lost: Notify::new(),
             boot: Cell::default(),
-            boot_fences: Cell::default(),
+            boot_entries: RefCell::default(),
+            has_leader_state: Cell::default(),
             boot_revision: Cell::default(),
             early_witness: Cell::default(),
             early_callers: EarlyCallers::default(),
-            awaited_hellos: RefCell::default(),
         }
     }
 
@@ -111,16 +129,8 @@ impl Identity {
         self.eligibility.borrow_mut().handle_event(event);
     }
 
-    /// Returns whether `connection` was not awaited yet.
-    pub fn add_awaited_hello(&self, connection: &ServerConnection) -> bool {
-        let is_new = !self.remove_awaited_hello(connection);
-        self.awaited_hellos.borrow_mut().push(connection.clone());
-        is_new
-    }
-
-    /// Returns whether `connection` was awaited.
-    pub fn remove_awaited_hello(&self, connection: &ServerConnection) -> bool {
-        self.awaited_hellos.borrow_mut().extract_if(.., |other| other == connection).count() > 0
+    pub fn is_confirmed(&self) -> bool {
+        self.eligibility.borrow().is_confirmed
     }
 
     pub fn needs_rollback_check(&self) -> bool {
@@ -159,14 +169,29 @@ impl Identity {
         (u64::from(self.boot.get().boot_count) << u32::BITS) + count
     }
 
-    /// Returns whether this node is one of `members` and has compared its log with another one.
+    /// Returns whether this node is one of `members` and has compared its log with enough others.
     pub fn is_trusted_member(&self, members: &[Member; REPLICA_COUNT]) -> bool {
-        self.awaited_hellos.borrow().is_empty()
-            && self.eligibility.borrow().is_trusted_member(members)
+        self.eligibility.borrow().is_trusted_member(members)
     }
 
     pub fn is_compared(&self, partner: Member) -> bool {
-        self.eligibility.borrow().compared_members.contains(&partner)
+        self.get_stored_position(partner).is_some()
+    }
+
+    pub fn get_stored_position(&self, holder: Member) -> Option<StoredPosition> {
+        self.eligibility.borrow().stored_positions.get(&holder).copied()
+    }
+
+    /// Returns the others of `members` whose reply this node awaits because it is unconfirmed.
+    pub fn list_awaited_partners(
+        &self,
+        members: &[Member; REPLICA_COUNT],
+    ) -> SmallVec<[Member; REPLICA_COUNT]> {
+        let member =
+            self.get_checked_member().filter(|it| members.contains(it) && !self.is_confirmed());
+        let is_awaited =
+            |&other: &Member| member.is_some_and(|it| it != other) && !self.is_compared(other);
+        members.iter().copied().filter(is_awaited).collect()
     }
 
     /// Returns the node's member once the rollback check is over.
@@ -178,9 +203,15 @@ impl Identity {
 
 #[cfg(test)]
 mod tests {
-    use super::IdentityEvent::{self, CheckEnded, Compared, Granted, Lost};
-    use super::{Eligibility, Member};
+    use super::IdentityEvent::{self, CheckEnded, Confirmed, Granted, Lost};
+    use super::{Eligibility, LogPosition, Member, StoredPosition, Witness};
     use crate::test_support::create_member;
+
+    fn create_reply(holder_index: u32) -> IdentityEvent {
+        let witness = Witness { member: create_member(0), position: LogPosition::default() };
+        let stored = StoredPosition { witness, witness_revision: None };
+        IdentityEvent::Compared(create_member(holder_index), stored)
+    }
 
     /// Returns whether node 0 votes with nodes 1 and 2 after each event.
     fn list_votes<const N: usize>(own: Member, events: [IdentityEvent; N]) -> [bool; N] {
@@ -192,22 +223,30 @@ mod tests {
     }
 
     #[test]
-    fn votes_after_restart_only_once_check_has_ended_and_another_member_was_compared() {
-        let [own, member, outsider] = [0, 1, 3].map(create_member);
+    fn votes_after_confirmed_start_only_once_check_has_ended_and_a_partner_has_replied() {
+        let own = create_member(0);
+        let events =
+            [Granted(own), Confirmed(own), create_reply(3), CheckEnded(own), create_reply(1)];
 
-        let votes =
-            list_votes(own, [Granted(own), Compared(outsider), CheckEnded(own), Compared(member)]);
+        assert_eq!(list_votes(own, events), [false, false, false, false, true]);
+        assert_eq!(list_votes(own, [Granted(own), Confirmed(own), create_reply(1)]), [false; 3]);
+    }
 
-        assert_eq!(votes, [false, false, false, true]);
-        assert_eq!(list_votes(own, [Granted(own), Compared(member)]), [false; 2]);
+    #[test]
+    fn votes_after_unconfirmed_start_only_once_both_partners_have_replied() {
+        let own = create_member(0);
+        let other = Member { incarnation: own.incarnation.next(), ..own };
+        let events =
+            [Granted(own), Confirmed(other), CheckEnded(own), create_reply(1), create_reply(2)];
+
+        assert_eq!(list_votes(own, events), [false, false, false, false, true]);
     }
 
     #[test]
     fn votes_after_rollback_only_as_new_incarnation() {
         let old = create_member(0);
         let new = Member { incarnation: old.incarnation.next(), ..old };
-        let create_events =
-            || [Granted(old), Lost, Compared(create_member(1)), CheckEnded(old), Granted(new)];
+        let create_events = || [Granted(old), Lost, create_reply(1), CheckEnded(old), Granted(new)];
 
         assert_eq!(list_votes(old, create_events()), [false; 5]);
         assert_eq!(list_votes(new, create_events()), [false, false, false, false, true]);

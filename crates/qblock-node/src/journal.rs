@@ -12,6 +12,7 @@ use std::{iter, mem};
 use bytes::Bytes;
 use miniz_oxide::deflate::{CompressionLevel, compress_to_vec};
 use miniz_oxide::inflate::decompress_to_vec;
+use qblock_protocol::message::position::StoredPosition;
 use qblock_protocol::{
     AttachEpoch, ClusterState, GroupEpoch, GroupId, Member, NodeId, Revision, StateUpdate,
     StateUpdateV1, StateUpdateV2, VolumeId,
@@ -261,8 +262,11 @@ pub(crate) struct Journal {
     contents: RefCell<Contents>,
     /// The next record: changes that are applied in memory but not yet logged.
     queue: RefCell<Vec<u8>>,
-    /// Covers all logged changes.
+    /// Whether the queue has more than other nodes' positions.
+    has_own_change: Cell<bool>,
+    /// Covers all logged changes but those positions, so that storing one delays no read.
     sequence: Cell<LogSequence>,
+    end_sequence: Cell<LogSequence>,
     changed: Notify,
     /// Set while the logged records are those that a damaged store has recovered.
     needs_snapshot: Cell<bool>,
@@ -412,6 +416,12 @@ impl Journal {
         self.append(Change::Membership(change));
     }
 
+    pub fn append_position(&self, position: StoredPosition) {
+        let had_own_change = self.has_own_change.get();
+        self.append_metadata(MetadataChange::SetPosition(position));
+        self.has_own_change.set(had_own_change);
+    }
+
     /// Queues entries that were just merged into the cluster state.
     pub fn append_state(&self, update: &StateUpdate) {
         self.queue_item(&Item::State(update));
@@ -426,6 +436,10 @@ impl Journal {
         self.sequence.get()
     }
 
+    pub fn get_end_sequence(&self) -> LogSequence {
+        self.end_sequence.get()
+    }
+
     /// Returns once a change was queued since the previous call returned.
     pub async fn wait_for_change(&self) {
         self.changed.notified().await;
@@ -438,12 +452,15 @@ impl Journal {
             return Ok(());
         }
         let append_record = || store.append_journal(Bytes::copy_from_slice(&queue));
-        self.sequence.set(match (!self.needs_snapshot.get()).then(append_record) {
+        self.end_sequence.set(match (!self.needs_snapshot.get()).then(append_record) {
             None | Some(Err(JournalError::SnapshotRequired { .. })) => {
                 self.write_snapshot(store, state)?
             }
             Some(result) => result?,
         });
+        if self.has_own_change.take() {
+            self.sequence.set(self.end_sequence.get());
+        }
         self.needs_snapshot.set(false);
         self.unmeasured_bytes.update(|bytes| Some(bytes? + queue.len() as u64));
         // The first update holds the whole cluster map, so the allocation is not kept.
@@ -492,6 +509,7 @@ impl Journal {
 
     fn queue_item(&self, item: &BorrowedItem) {
         encode_item(&mut self.queue.borrow_mut(), item);
+        self.has_own_change.set(true);
         self.changed.notify_one();
     }
 }
@@ -594,7 +612,7 @@ mod tests {
     const GOLDEN_CONTENTS: &[u8] = &[
         1, 1, 7, 1, 8, 9,          // floors
         1, 7, 3,                   // swept layers
-        0, 1, 4, 5, 6, 0, 0,       // membership
+        0, 1, 4, 5, 6, 0, 0, 0,    // membership
         1, 2, 2, 3, 2, 3, 11, 16, 5, 1, // held limits
         1, 2, 2, 3, 2, 3, 11, 5, 17, 40, // issued limits and inherited slots
         2, 9, 1, 7, 1, 10, 0,      // default floors

@@ -4,20 +4,18 @@
 //! journal. Every store mutation follows [`DurableLog::wait_for_space`], which logs the queue
 //! first, so no crash keeps a mutation without the state that permitted it.
 
-use std::cell::OnceCell;
+use std::cell::Cell;
 use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_disk::OperationCounts;
-use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::guard;
 use qblock_quorum::Cluster;
 use qblock_store::{JournalError, LogSequence, Store, WriteError};
 use tokio::time::sleep;
 
-use crate::identity::Identity;
 use crate::journal::Journal;
-use crate::membership::WitnessFile;
+use crate::position_files::PositionFiles;
 use crate::ticket_lock::TicketLock;
 
 /// Delay before a journal write that the store refused as busy is repeated.
@@ -32,44 +30,52 @@ pub(crate) struct DurableLog {
     journal: Rc<Journal>,
     /// Held by the first of the client requests that wait for log space.
     queue: TicketLock,
-    witness_output: OnceCell<(WitnessFile, Rc<Identity>)>,
+    position_files: PositionFiles,
+    /// The highest sequence on which a vote has depended.
+    voted_sequence: Cell<u64>,
 }
 
 impl DurableLog {
-    pub fn new(store: Store, cluster: Rc<Cluster>, journal: Rc<Journal>) -> Self {
+    pub fn new(
+        store: Store,
+        cluster: Rc<Cluster>,
+        journal: Rc<Journal>,
+        position_files: PositionFiles,
+    ) -> Self {
         Self {
             store,
             cluster,
             journal,
             queue: TicketLock::default(),
-            witness_output: OnceCell::new(),
+            position_files,
+            voted_sequence: Cell::new(0),
         }
     }
 
-    /// From now on, a sequence counts as durable only once `file` covers it too.
-    pub fn set_witness_file(&self, file: WitnessFile, identity: Rc<Identity>) {
-        self.witness_output.get_or_init(|| (file, identity));
+    pub fn position_files(&self) -> &PositionFiles {
+        &self.position_files
     }
 
-    /// Returns the file with the node's present witness. A retired node has none until its
-    /// retirement is durable, so the evidence for that is not overwritten earlier.
-    fn get_witness_output(&self) -> Option<(&WitnessFile, Witness)> {
-        let (file, identity) = self.witness_output.get()?;
-        Some((file, Witness { member: identity.get_member()?, position: identity.get_position() }))
+    /// Must precede each vote that depends on `sequence`.
+    pub fn record_vote(&self, sequence: LogSequence) {
+        self.voted_sequence.update(|voted| voted.max(sequence.get()));
+        self.update_runtime_file();
     }
 
-    /// Lowers `position` to what the witness file covers, which is all that a vote may report.
-    pub fn limit_position(&self, position: LogPosition) -> LogPosition {
-        let limit = self.get_witness_output().map(|(file, _)| file.get_stored_sequence());
-        LogPosition { sequence: position.sequence.min(limit.unwrap_or(u64::MAX)), ..position }
+    fn update_runtime_file(&self) {
+        if guard!("R9.vote-follows-runtime-position") {
+            self.position_files.update_runtime_file();
+        }
     }
 
-    pub fn has_witness_file_failed(&self) -> bool {
-        self.witness_output.get().is_some_and(|(file, _)| file.has_failed())
+    pub fn get_voted_sequence(&self) -> u64 {
+        self.voted_sequence.get()
     }
 
-    pub fn get_witness_file_counts(&self) -> OperationCounts {
-        self.witness_output.get().map(|(file, _)| file.get_counts()).unwrap_or_default()
+    /// Waits until the witness file covers every vote so far.
+    pub async fn flush_witness_file(&self) {
+        let sequence = guard!("R9.background-file-sync", self.get_voted_sequence(), else 0);
+        self.position_files.flush_witness_file(sequence).await;
     }
 
     /// Logs the queued journal changes, then waits like `Store::wait_for_log_space`.
@@ -104,10 +110,13 @@ impl DurableLog {
     /// Waits until a result of [`Self::include_metadata`] is durable.
     pub async fn wait_for_sequence(&self, sequence: LogSequence) {
         suspend_on_error(self.store.wait_until_durable(sequence).await).await;
-        if let Some((file, witness)) = self.get_witness_output() {
-            let history_id = self.cluster.state().history_id();
-            file.store_witness(history_id, witness, sequence.get()).await;
-        }
+        self.update_runtime_file();
+    }
+
+    /// Waits until the other nodes' positions in the journal are durable, which no vote awaits.
+    pub async fn wait_until_positions_durable(&self) {
+        self.wait_until_journal_logged().await;
+        self.wait_for_sequence(self.journal.get_end_sequence()).await;
     }
 
     pub fn is_metadata_durable(&self) -> bool {
@@ -154,7 +163,9 @@ impl DurableLog {
                 return error;
             }
             self.journal.reserve_state_space(&self.store, &self.cluster.state(), group_count);
-            if let Err(failure) = self.store.wait_until_durable(self.journal.get_sequence()).await {
+            if let Err(failure) =
+                self.store.wait_until_durable(self.journal.get_end_sequence()).await
+            {
                 return WriteError::from(failure).into();
             }
             self.journal.wait_for_change().await;

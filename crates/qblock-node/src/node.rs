@@ -11,6 +11,7 @@ use qblock_quorum::{Cluster, ClusterConfig};
 use qblock_rpc::{Listener, Network, RelayNetwork};
 use qblock_store::Store;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::disk_watchdog::serve_while_disk_works;
 use crate::journal::Journal;
@@ -51,8 +52,7 @@ impl Node {
         let subsystems = Rc::new(Subsystems::new(replica.clone(), network.clone(), disk.clone()));
         let start = async {
             membership::record_boot(&replica, &recovery).await?;
-            membership::check_witness_file(&replica, &recovery)?;
-            membership::load_witnesses(&replica);
+            membership::check_position_files(&replica, &recovery).await?;
             subsystems.heartbeats.map_observer.start().await;
             replica.entries.restore_layer_overwrites().await;
             Ok(replica.store.wait_for_state_space().await?)
@@ -81,12 +81,13 @@ impl Node {
         }
     }
 
-    /// Makes commit marks and the partners' latest log positions durable, before a shutdown.
+    /// Makes commit marks and the position of the last vote durable, before a shutdown.
     pub async fn flush(&self) -> Result<(), NodeError> {
         let replica = &self.replica;
-        membership::save_witnesses(replica);
         let flush = async {
-            replica.log.wait_until_metadata_durable().await;
+            replica.log.wait_until_positions_durable().await;
+            // A witness file that cannot be written must not prevent the shutdown.
+            timeout(replica.config.disk_timeout, replica.log.flush_witness_file()).await.ok();
             Ok(replica.store.flush().await?)
         };
         run_until_failure(replica, flush).await
@@ -110,6 +111,11 @@ impl Node {
     /// Returns the end of the log as this start found it, before the node appended to it.
     pub fn get_boot_position(&self) -> LogPosition {
         self.replica.identity.boot.get()
+    }
+
+    /// Returns whether one partner's reply lets this start vote in a group (R9).
+    pub fn is_confirmed(&self) -> bool {
+        self.replica.identity.is_confirmed()
     }
 
     pub fn is_voting(&self, group_id: GroupId) -> bool {

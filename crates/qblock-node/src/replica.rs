@@ -17,6 +17,7 @@ use crate::journal::Journal;
 use crate::local_groups::LocalGroups;
 use crate::log::DurableLog;
 use crate::pacer::Pacer;
+use crate::position_files::PositionFiles;
 use crate::scheduler::Scheduler;
 use crate::space_report::{SpaceReporter, convert_slots_to_bytes};
 use crate::voting::Voter;
@@ -58,8 +59,9 @@ impl Replica {
     pub fn new(config: NodeConfig, store: Store, cluster: Rc<Cluster>, journal: Journal) -> Self {
         let group_count = config.store.group_count;
         let journal = Rc::new(journal);
-        let log = Rc::new(DurableLog::new(store.clone(), cluster.clone(), journal.clone()));
         let identity = Rc::new(Identity::new(store.clone()));
+        let files = PositionFiles::new(&config, cluster.clone(), identity.clone());
+        let log = Rc::new(DurableLog::new(store.clone(), cluster.clone(), journal.clone(), files));
         let (events, counters) = (Rc::<Events>::default(), Rc::<RefCell<_>>::default());
         Self {
             voter: Voter::new(group_count, cluster.clone(), identity.clone(), log.clone()),

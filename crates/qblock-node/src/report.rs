@@ -12,6 +12,7 @@ use qblock_store::Store;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use crate::membership::report_confirmation;
 use crate::partners::count_abstaining_groups;
 use crate::replica::Replica;
 use crate::space_report::convert_slots_to_bytes;
@@ -58,7 +59,7 @@ impl Reporter {
         flatten_counters(String::new(), json!(replica.store.get_counters()), &mut counters);
         let mut report = NodeReport {
             member: replica.identity.get_member(),
-            has_witness_file_failed: replica.log.has_witness_file_failed(),
+            has_witness_file_failed: replica.log.position_files().has_witness_file_failed(),
             may_have_missed_writes: replica.events.may_have_missed_writes.get(),
             abstaining_group_count: count_abstaining_groups(replica) as u64,
             disk_stall_seconds: replica.events.disk_stall.get().map(|duration| duration.as_secs()),
@@ -73,6 +74,7 @@ impl Reporter {
             report.replica_set_slots =
                 sum_replica_set_slots(&replica.store, &replica.cluster.state());
         }
+        report_confirmation(replica, &mut report);
         self.sections.iter().for_each(|extend_report| extend_report(&mut report));
         if report.abstaining_group_count > 0 {
             report.wait_reasons.push(format!(

@@ -104,6 +104,6 @@ pub(crate) async fn handle_probe(
 }
 
 async fn write_probe(replica: &Replica) {
-    replica.journal.append_metadata(MetadataChange::SetWitnesses(Vec::new()));
+    replica.journal.append_metadata(MetadataChange::RemoveDecisions(Vec::new()));
     replica.log.wait_until_metadata_durable().await;
 }

@@ -10,7 +10,8 @@ use qblock_protocol::message::block::{Vote, VoteError, VoteHeader};
 use qblock_protocol::message::position::WitnessIds;
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
-    AttachEpoch, BlockKey, GroupEntry, GroupId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId,
+    AttachEpoch, BlockKey, GroupEntry, GroupId, Member, NodeId, REPLICA_COUNT, VolumeEntry,
+    VolumeId,
 };
 use qblock_quorum::Cluster;
 use qblock_store::LogSequence;
@@ -89,7 +90,20 @@ impl Voter {
             Ordering::Less => Err(self.create_sender_behind(Some(group_id), None)),
             Ordering::Greater => Err(VoteError::NodeBehind),
             Ordering::Equal if self.identity.may_vote(group) => Ok(()),
-            Ordering::Equal => Err(VoteError::Abstained),
+            Ordering::Equal => Err(self.explain_abstention(group)),
+        }
+    }
+
+    fn explain_abstention(&self, group: &GroupEntry) -> VoteError {
+        let (state, awaited) =
+            (self.cluster.state(), self.identity.list_awaited_partners(&group.members));
+        let get_name = |member: Member| Some(state.get_node(member.node_id)?.name.clone());
+        match self.identity.get_member().and_then(get_name).filter(|_| !awaited.is_empty()) {
+            Some(name) => VoteError::Unconfirmed {
+                name,
+                awaited_names: awaited.into_iter().filter_map(get_name).collect(),
+            },
+            None => VoteError::Abstained,
         }
     }
 
@@ -135,7 +149,9 @@ impl Voter {
 
     /// Returns `value` as a vote once `sequence` and the epochs that were checked are durable.
     pub async fn cast_vote<T>(&self, sequence: LogSequence, value: T) -> Vote<T> {
-        self.log.wait_until_durable(sequence).await;
+        let sequence = self.log.include_metadata(sequence).await;
+        self.log.wait_for_sequence(sequence).await;
+        self.log.record_vote(sequence);
         let position = self.identity.get_position();
         assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
         Vote { position, witness_ids: self.get_witness_ids(), value }

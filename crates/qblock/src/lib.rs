@@ -8,6 +8,7 @@ mod export_uri;
 mod image;
 mod monitor;
 mod process_report;
+mod runtime_directory;
 mod service;
 
 pub use commands::run_command_line;

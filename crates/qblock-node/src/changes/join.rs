@@ -22,7 +22,7 @@ use super::decision::{get_undecided_group, propose_abort, propose_activation, tr
 use super::earlier_copies::verify_local_copies;
 use super::outcome::record_outcomes;
 use crate::journal::Change;
-use crate::membership::compare_with_partner;
+use crate::membership::report_position;
 use crate::replica::Replica;
 
 /// Background passes are repeated, up to this count, until one copies few blocks. That keeps the
@@ -189,7 +189,7 @@ impl<'a> Join<'a> {
         for source in catch_up.sources {
             if !replica.identity.is_compared(source)
                 && (absent_sources.contains(&source)
-                    || compare_with_partner(replica, source.node_id).await != Some(source))
+                    || report_position(replica, source.node_id).await != Some(source))
             {
                 absent_sources.insert(source);
                 return Err(JoinError::MemberUnavailable(source.node_id));

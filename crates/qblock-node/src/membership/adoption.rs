@@ -1,10 +1,10 @@
-//! A restarted node takes its reachable partners' latest records before it votes (R9).
+//! A node whose votes had no certificates takes its partners' latest records before it votes (R9).
 //!
-//! If all processes stop directly after a write with two copies, no witness shows that one member has
-//! since lost it. That member and the third would then be a majority without the write.
+//! If all processes stopped directly after a write with two copies, no stored position shows that one
+//! member has since lost it. That member and the third would then be a majority without the write.
 //!
-//! The node has cast no vote since its start, so an adoption equals a write-back that arrived before
-//! its stop. It therefore obeys the fences that the node had then, and not those that it merged since.
+//! The node has cast no vote in the group since its start, so an adoption equals a write-back that
+//! arrived before its stop. It obeys the fences that the node had then, not those that it merged since.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,8 +14,8 @@ use qblock_protocol::message::block::ReadCopy;
 use qblock_protocol::message::change::{ListRecentEntries, RecentEntries};
 use qblock_protocol::message::repair::Entry;
 use qblock_protocol::{
-    AttachEpoch, BlockKey, BlockState, Content, GroupEntry, Member, PageMask, PayloadStatus,
-    RecordKind, VolumeId,
+    AttachEpoch, BlockKey, BlockState, ClusterState, Content, GroupEntry, GroupId, Member,
+    PageMask, PayloadStatus, RecordKind, VolumeId, guard,
 };
 use qblock_quorum::CallError;
 use qblock_store::{AcceptKind, Reservation, Scope, SpaceClass};
@@ -26,14 +26,23 @@ use crate::replica::Replica;
 
 const CONCURRENT_ADOPTION_COUNT: usize = 16;
 
-pub(crate) type Fences = BTreeMap<VolumeId, AttachEpoch>;
+pub(super) struct PartnerUnavailable;
 
-struct PartnerUnavailable;
+/// The fences and groups that this start has recovered.
+#[derive(Default)]
+pub(crate) struct BootEntries {
+    fences: BTreeMap<VolumeId, AttachEpoch>,
+    groups: BTreeMap<GroupId, GroupEntry>,
+}
 
-/// Call it before the node merges any state from another process.
-pub(super) fn list_fences(replica: &Replica) -> Fences {
-    let state = replica.cluster.state();
-    state.iter_volumes().map(|volume| (volume.volume_id, volume.attach_epoch)).collect()
+impl BootEntries {
+    /// Call it before the node merges any state from another process.
+    pub(super) fn from_state(state: &ClusterState) -> Self {
+        Self {
+            fences: state.iter_volumes().map(|it| (it.volume_id, it.attach_epoch)).collect(),
+            groups: state.iter_groups().map(|(group_id, &group)| (group_id, group)).collect(),
+        }
+    }
 }
 
 /// Returns the entry of `key`'s group if both this node and `partner` are voters in it.
@@ -43,8 +52,7 @@ fn find_shared_group(replica: &Replica, partner: Member, key: BlockKey) -> Optio
     (group.is_voter(member) && group.is_voter(partner)).then_some(group)
 }
 
-/// A commit mark arrives with the other members' witnesses, so only a restart loses those of a
-/// committed record. That record is then at the end of the recovered log.
+/// A record that no stored position covers is pending, or at the end of the recovered log.
 pub(super) async fn handle_list_recent_entries(
     replica: &Replica,
     ListRecentEntries { sender, after }: ListRecentEntries,
@@ -71,30 +79,39 @@ pub(super) async fn handle_list_recent_entries(
     RecentEntries { entries, update }
 }
 
-/// Ends early if `partner` stops replying. The node must not have voted since its start.
-pub(super) async fn adopt_recent_entries(replica: &Replica, partner: Member, fences: &Fences) {
+/// Does nothing unless the node has uncertified votes, and has yet to adopt from `partner`.
+pub(super) async fn adopt_recent_entries(
+    replica: &Replica,
+    partner: Member,
+) -> Result<(), PartnerUnavailable> {
     let mut after = None;
-    while let Some(sender) = replica.identity.get_member() {
+    while let Some(sender) = replica.identity.get_member()
+        && guard!("R9.adoption")
+        && replica.journal.metadata().has_uncertified_votes
+        && !replica.identity.is_compared(partner)
+    {
         let request = ListRecentEntries { sender, after };
-        let Ok(RecentEntries { entries, update }) = call_partner(replica, partner, &request).await
-        else {
-            return;
-        };
+        let RecentEntries { entries, update } = call_partner(replica, partner, &request).await?;
         let groups = BTreeMap::from_iter(update.groups.iter().copied());
         replica.cluster.merge_state(update);
         let adoptions = entries.iter().filter_map(|&(key, state)| {
-            let group = groups.get(&replica.voter.compute_group_id(key))?;
-            let fence = fences.get(&key.volume_id).copied().unwrap_or_default();
+            let (group_id, boot) =
+                (replica.voter.compute_group_id(key), replica.identity.boot_entries.borrow());
+            // A later member has joined from this node, which was voting by then.
+            boot.groups.get(&group_id)?.iter_participants().find(|&it| it == partner)?;
+            let group = groups.get(&group_id)?;
+            let fence = boot.fences.get(&key.volume_id).copied().unwrap_or_default();
             Some(Ok(Adoption { replica, partner, group, fence, key, state }))
         });
-        let result = stream::iter(adoptions)
+        stream::iter(adoptions)
             .try_for_each_concurrent(CONCURRENT_ADOPTION_COUNT, Adoption::store_entry)
-            .await;
+            .await?;
         after = entries.get(LISTING_PAGE_SIZE - 1).map(|&(key, _)| key);
-        if result.is_err() || after.is_none() {
-            return;
+        if after.is_none() {
+            break;
         }
     }
+    Ok(())
 }
 
 /// The reply waits for `partner`'s disk, so each attempt has `call_timeout`, not `reply_timeout`.
@@ -131,6 +148,7 @@ impl Adoption<'_> {
         local.ballot < state.ballot
             && (state.is_committed || local.check_ballot(state.ballot, fence).is_ok())
             && find_shared_group(replica, partner, key).is_some_and(|own| own.epoch == group.epoch)
+            && !replica.identity.may_vote(group)
             && replica.entries.is_reachable(key)
     }
 

@@ -2,17 +2,12 @@
 
 use std::time::Duration;
 
-use qblock_protocol::timeouts::WITNESS_TIMEOUT;
-
 #[derive(Clone, Debug)]
 pub struct MembershipConfig {
-    /// Also the interval at which the partners' latest log positions are stored.
+    /// Also the interval at which the node reports its position to its partners and witnesses.
     pub heartbeat_interval: Duration,
     /// Time for which a partner's reply is awaited when a group waits for the result.
     pub reply_timeout: Duration,
-    /// Time after a restart within which every reachable witness has connected. Extend it while
-    /// connections to the previous process can still be open, as after a reboot.
-    pub witness_timeout: Duration,
     /// Time without a message from the joining node after which a member aborts a change.
     pub change_timeout: Duration,
     /// Number of batches that a node sends, and that it receives, at the same time.
@@ -30,7 +25,6 @@ impl Default for MembershipConfig {
         Self {
             heartbeat_interval: Duration::from_secs(1),
             reply_timeout: Duration::from_secs(1),
-            witness_timeout: WITNESS_TIMEOUT,
             change_timeout: Duration::from_secs(1),
             max_concurrent_batches: 4,
             rebalance_delay: Duration::from_secs(10),

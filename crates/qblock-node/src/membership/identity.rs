@@ -1,18 +1,15 @@
 //! Starts and ends the node's incarnations (R9).
 
-use qblock_protocol::Member;
 use qblock_protocol::message::session::{Hello, HelloReply, LogPosition, Witness};
+use qblock_protocol::{Member, guard};
 use qblock_rpc::ServerConnection;
 use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
 
-use super::WitnessFile;
-use super::adoption::list_fences;
-use super::metadata::{MetadataChange, Registration};
-use super::witness_file::WitnessWriter;
+use super::adoption::BootEntries;
+use super::metadata::{MetadataChange, Registration, is_position_lost};
 use crate::NodeError;
 use crate::identity::IdentityEvent;
 use crate::journal::Change;
-use crate::purge::PurgeSummary;
 use crate::replica::Replica;
 
 /// Fails if the stored map gives the stored member another name than the certificate does.
@@ -55,10 +52,12 @@ pub(crate) async fn check_first_map(replica: &Replica) -> Result<(), NodeError> 
 /// Durably records this start, and the need for a new incarnation unless the disk is intact.
 pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Result<(), StoreFailed> {
     let identity = &replica.identity;
-    identity.boot_fences.set(list_fences(replica));
+    if replica.journal.metadata().has_uncertified_votes {
+        identity.boot_entries.replace(BootEntries::from_state(&replica.cluster.state()));
+    }
     identity.boot_revision.set(replica.cluster.state().highest_revision());
     replica.journal.record_upgrade_revision(recovery.outcome, &replica.cluster.state());
-    let previous_boot = replica.journal.metadata().boots.back().copied().unwrap_or_default();
+    let previous_boot = replica.journal.metadata().boots.last().copied().unwrap_or_default();
     identity.boot.set(LogPosition {
         boot_count: previous_boot.boot_count + 1,
         sequence: recovery.sequence.get(),
@@ -89,6 +88,9 @@ pub(crate) fn request_incarnation(replica: &Replica, replaces: Option<Member>) {
     let request_id = replica.cluster.generate_random();
     let registration = Registration::Requested { request_id, replaces };
     replica.journal.append_metadata(MetadataChange::SetRegistration(registration));
+    if guard!("R9.lost-holder-erases-positions") {
+        replica.journal.append_metadata(MetadataChange::ClearPositions);
+    }
     identity.handle_event(IdentityEvent::Lost);
 }
 
@@ -101,41 +103,11 @@ pub(crate) fn check_witness(replica: &Replica, witness: Witness) {
         early_witness.update(|other| other.into_iter().chain([witness]).max_by_key(get_order));
     }
     if replica.identity.get_member() == Some(witness.member)
-        && replica.journal.metadata().is_position_lost(witness.position, durable_sequence)
+        && is_position_lost(&replica.journal.metadata().boots, witness.position, durable_sequence)
     {
         handle_rollback(replica, witness.member, &witness.position);
     }
     check_incarnation(replica, witness.member);
-}
-
-/// Compares the log with the node's witness file, which is kept current from then on.
-pub(crate) fn check_witness_file(replica: &Replica, recovery: &Recovery) -> Result<(), NodeError> {
-    let Some(path) = &replica.config.witness_path else { return Ok(()) };
-    let convert_error = |source| NodeError::WitnessFile { path: path.clone(), source };
-    let (mut writer, witnesses) =
-        WitnessWriter::open(path, replica.config.store.cluster_id).map_err(convert_error)?;
-    // Any other store requests a new incarnation, whose number a reinstalled cluster can reuse.
-    if recovery.outcome == RecoveryOutcome::Intact {
-        let stored_member = replica.identity.get_member();
-        for (history_id, witness) in witnesses {
-            if !replica.cluster.state().is_other_history(history_id) {
-                check_witness(replica, witness);
-            }
-        }
-        // Only here is the state still that of the restored disk.
-        if let Some(retired) = stored_member.filter(|_| replica.identity.get_member().is_none()) {
-            let summary = PurgeSummary::from_stored_state(&replica.cluster.state(), retired);
-            replica.journal.append(Change::Purge(retired, summary));
-        }
-    }
-    if let Some(member) = replica.identity.get_member() {
-        let witness = Witness { member, position: replica.identity.get_position() };
-        let history_id = replica.cluster.state().history_id();
-        writer.write_witness((history_id, witness)).map_err(convert_error)?;
-    }
-    let file = WitnessFile::start_writer(writer).map_err(convert_error)?;
-    replica.log.set_witness_file(file, replica.identity.clone());
-    Ok(())
 }
 
 /// Retires the incarnation if `other` is a later incarnation of this node.
@@ -163,7 +135,7 @@ fn handle_rollback(replica: &Replica, member: Member, evidence: &dyn std::fmt::D
 
 /// Like [`check_witness`], but a detected rollback is durable on return, because the witness's
 /// holder may discard its evidence afterwards.
-pub(crate) async fn check_witness_durably(replica: &Replica, witness: Option<Witness>) {
+async fn check_witness_durably(replica: &Replica, witness: Option<Witness>) {
     witness.into_iter().for_each(|witness| check_witness(replica, witness));
     if replica.identity.get_member().is_none() {
         replica.log.wait_until_metadata_durable().await;
@@ -178,8 +150,6 @@ pub(crate) async fn handle_hello(
     if let Some(history_id) = request.history_id.filter(|_| replica.cluster.state().is_unused()) {
         replica.identity.early_callers.insert(history_id, connection);
     }
-    // No other task runs before `request.witness` is checked.
-    replica.identity.remove_awaited_hello(connection);
     if !replica.cluster.state().is_other_history(request.history_id) {
         check_witness_durably(replica, request.witness).await;
     }

@@ -1,24 +1,28 @@
 //! The membership state that a node keeps in its journal.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use qblock_protocol::message::change::DecisionRegister;
-use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::message::position::StoredPosition;
+use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{GroupEntry, GroupId, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// A witness from an earlier boot than these is compared only by its sequence.
+/// A position from an earlier boot than these is compared only by its sequence.
 const MAX_BOOT_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Metadata {
     pub(crate) registration: Option<Registration>,
     /// The latest starts on this disk, oldest first.
-    pub(crate) boots: VecDeque<LogPosition>,
-    /// The partners' latest log positions.
-    pub(crate) witnesses: BTreeMap<NodeId, Witness>,
+    pub(crate) boots: Vec<LogPosition>,
+    /// The latest log positions of the nodes whose partner or witness this incarnation is or was.
+    pub(crate) positions: BTreeMap<NodeId, StoredPosition>,
     /// Changes whose outcome the controllers may not have recorded.
     pub(crate) decisions: BTreeMap<GroupId, Decision>,
+    /// Set if the log can have cast votes whose positions no other node has stored. A partner's reply
+    /// then counts only after the node has adopted its latest records.
+    pub(crate) has_uncertified_votes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,9 +48,12 @@ pub(crate) enum MetadataChange {
     SetRegistration(Registration),
     /// A start, with the sequence at which recovery found the end of the log.
     AddBoot(LogPosition),
-    SetWitnesses(Vec<Witness>),
+    SetPosition(StoredPosition),
     SetDecisions(Vec<(GroupId, Decision)>),
     RemoveDecisions(Vec<GroupId>),
+    SetUncertifiedVotes(bool),
+    /// An incarnation that has ended can have lost later positions than these.
+    ClearPositions,
 }
 
 impl Metadata {
@@ -55,15 +62,15 @@ impl Metadata {
             MetadataChange::SetRegistration(registration) => self.registration = Some(registration),
             MetadataChange::AddBoot(boot) => {
                 if self.boots.len() == MAX_BOOT_COUNT {
-                    self.boots.pop_front();
+                    self.boots.remove(0);
                 }
-                self.boots.push_back(boot);
+                self.boots.push(boot);
             }
-            MetadataChange::SetWitnesses(witnesses) => {
-                let entries =
-                    witnesses.into_iter().map(|witness| (witness.member.node_id, witness));
-                self.witnesses.extend(entries);
+            MetadataChange::SetPosition(stored) => {
+                self.positions.insert(stored.witness.member.node_id, stored);
             }
+            MetadataChange::ClearPositions => self.positions.clear(),
+            MetadataChange::SetUncertifiedVotes(value) => self.has_uncertified_votes = value,
             MetadataChange::SetDecisions(decisions) => self.decisions.extend(decisions),
             MetadataChange::RemoveDecisions(group_ids) => {
                 for group_id in group_ids {
@@ -72,24 +79,28 @@ impl Metadata {
             }
         }
     }
+}
 
-    /// Returns whether this disk lacks log entries that were once durable up to `position`.
-    pub(crate) fn is_position_lost(&self, position: LogPosition, durable_sequence: u64) -> bool {
-        let mut end_sequence = durable_sequence;
-        for boot in self.boots.iter().rev() {
-            if position.boot_count >= boot.boot_count {
-                return (position.boot_count, position.boot_id) != (boot.boot_count, boot.boot_id)
-                    || position.sequence > end_sequence;
-            }
-            end_sequence = end_sequence.min(boot.sequence);
+/// Returns whether a log with `boots` lacks entries that were once durable up to `position`.
+pub(super) fn is_position_lost(
+    boots: &[LogPosition],
+    position: LogPosition,
+    durable_sequence: u64,
+) -> bool {
+    let mut end_sequence = durable_sequence;
+    for boot in boots.iter().rev() {
+        if position.boot_count >= boot.boot_count {
+            return (position.boot_count, position.boot_id) != (boot.boot_count, boot.boot_id)
+                || position.sequence > end_sequence;
         }
-        position.sequence > end_sequence
+        end_sequence = end_sequence.min(boot.sequence);
     }
+    position.sequence > end_sequence
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{LogPosition, Metadata, MetadataChange};
+    use super::{LogPosition, Metadata, MetadataChange, is_position_lost};
 
     #[test]
     fn reports_position_as_lost_only_outside_the_boot_history() {
@@ -110,7 +121,7 @@ mod tests {
         ];
         for (name, boot_count, sequence, boot_id, expected) in cases {
             let position = LogPosition { boot_count, sequence, boot_id };
-            assert_eq!(metadata.is_position_lost(position, 90), expected, "case={name}");
+            assert_eq!(is_position_lost(&metadata.boots, position, 90), expected, "case={name}");
         }
     }
 }

@@ -29,7 +29,7 @@ use self::grantor::{Action, Grantor, SlotBudget};
 pub(crate) use self::ledger::HeldLimit;
 pub(crate) use self::ledger::{IssuedLimit, LimitChange, LimitLedger};
 use crate::journal::Change;
-use crate::membership::{get_position_for, record_witness};
+use crate::membership::{get_position_for, store_position};
 use crate::replica::Replica;
 
 /// The limits borrow at most this fraction of the free slots. So that they allocate little of an
@@ -153,7 +153,7 @@ impl PendingLimits {
         let SetPendingLimit { grantor, grantee, position, .. } = request;
         cluster.state().get_node(grantor.node_id)?;
         identity.get_checked_member().filter(|&member| member == grantee)?;
-        record_witness(&self.replica, Witness { member: grantor, position });
+        store_position(&self.replica, Witness { member: grantor, position });
         let held = self.grantee.borrow_mut().handle_set_limit(request)?;
         self.replica.journal.append(Change::Limits(LimitChange::SetHeld(held)));
         let report = LimitReport {
@@ -304,7 +304,7 @@ async fn send_limit(
     let request = SetPendingLimit { grantor, grantee, position, expected_sequence, limit };
     let vote = replica.cluster.call_node(grantee.node_id, &request).await.ok().flatten();
     let report = vote.map(|Vote { position, value, .. }| {
-        replica.cluster.record_witness(Witness { member: grantee, position });
+        store_position(&replica, Witness { member: grantee, position });
         value
     });
     (issued, report)

@@ -14,7 +14,7 @@ use super::member::{find_local_candidate, purge_records};
 use super::parent_blocks::ParentBlocks;
 use super::schedule::PurgeScope;
 use crate::member_health::{MemberHealth, get_member_health};
-use crate::membership::{retry_on_timeout, save_witnesses};
+use crate::membership::{retry_on_timeout, store_position};
 use crate::replica::Replica;
 use crate::rows::Rows;
 
@@ -114,8 +114,7 @@ impl<'a> Coordinator<'a> {
             let mut request = ConfirmPurge(batch, identity.get_witness()?);
             for partner_id in voter.list_voting_partners(&group) {
                 let (witness, results) = cluster.call_node(partner_id, &request).await.ok()??;
-                cluster.record_witness(witness);
-                save_witnesses(self.replica);
+                store_position(self.replica, witness).then_some(())?;
                 let mut results = results.into_iter();
                 request.0.candidates.retain(|_| results.next() == Some(true));
             }

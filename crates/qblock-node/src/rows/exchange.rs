@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::Rows;
 use super::grantor::GroupCounts;
 use super::missing_keys::{MIN_DELAY_DIVISOR, count_missing_keys};
-use crate::membership::{get_position_for, record_witness};
+use crate::membership::{get_position_for, store_position};
 use crate::partners::count_shared_groups;
 use crate::replica::Replica;
 use crate::route::bind_handler;
@@ -76,7 +76,7 @@ impl Rows {
         {
             return None;
         }
-        record_witness(replica, Witness { member: grantor, position });
+        store_position(replica, Witness { member: grantor, position });
         let grant = self.update_grantee(|grantee| grantee.handle_grant(sequence, grant));
         Some(replica.voter.cast_vote(LogSequence::default(), grant).await)
     }
@@ -170,7 +170,7 @@ impl Rows {
                 .ok()?
         };
         let held = call.await.map(|Vote { position, value, .. }| {
-            cluster.record_witness(Witness { member: grantee, position });
+            store_position(&self.replica, Witness { member: grantee, position });
             value
         });
         let actions =

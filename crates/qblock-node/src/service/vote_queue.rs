@@ -95,7 +95,7 @@ impl VoteQueue {
             responder.send_reply(&Ok(Vote { position, witness_ids, value }))
         };
         let vote = PendingVote::<SendVote>::new(sequence, Box::new(send_vote), arrival_time);
-        let position = self.get_durable_position();
+        let position = self.replica.identity.get_position();
         if sequence.get() <= position.sequence {
             self.send_vote(vote, position);
         } else if self.votes.borrow_mut().insert_vote(vote) {
@@ -119,12 +119,8 @@ impl VoteQueue {
         }
     }
 
-    fn get_durable_position(&self) -> LogPosition {
-        self.replica.log.limit_position(self.replica.identity.get_position())
-    }
-
     fn send_durable_votes(&self) {
-        let position = self.get_durable_position();
+        let position = self.replica.identity.get_position();
         while let Some(vote) = self.votes.borrow_mut().pop_durable_vote(position) {
             self.send_vote(vote, position);
         }
@@ -135,6 +131,7 @@ impl VoteQueue {
         assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
         // Nothing is reported after a failure of the store, which stops the node.
         if self.replica.store.get_failure().is_none() {
+            self.replica.log.record_vote(sequence);
             send_vote(position, self.replica.voter.get_witness_ids());
         }
         if let Some(time) = arrival_time {

@@ -64,6 +64,12 @@ impl NodeEntry {
         self.mode == NodeMode::Removed && self.liveness != Liveness::Down
     }
 
+    /// Returns whether the witness list was set since the last rebuild before `revision`. A rebuild
+    /// can have found an earlier list than the one under which the node has voted.
+    pub fn has_current_witnesses(&self, revision: Revision) -> bool {
+        self.witness_revision.count_rebuilds() == revision.count_rebuilds()
+    }
+
     pub fn to_member(&self) -> Member {
         Member { node_id: self.node_id, incarnation: self.incarnation }
     }

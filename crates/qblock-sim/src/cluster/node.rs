@@ -103,9 +103,6 @@ impl Cluster {
         );
         let mut config = NodeConfig::new(description, store, self.create_cluster_config(host));
         config.maintenance_interval = MAINTENANCE_INTERVAL;
-        // The binary derives an upper bound of this from the machine's uptime.
-        config.membership.witness_timeout +=
-            host.close_time.get().saturating_duration_since(Instant::now());
         (self.options.configure_node)(&mut config, &mut self.rng.borrow_mut());
         config
     }
@@ -116,12 +113,9 @@ impl Cluster {
         listener: Box<dyn Listener>,
         network: Rc<dyn Network>,
     ) {
-        let mut config = self.create_node_config(&host);
+        let config = self.create_node_config(&host);
         if self.is_damaged(&host.name) || host.damage.get().is_replaced {
             self.detect_rollback(&host, config.store.clone()).await;
-        }
-        if self.options.skips_witness_wait && !self.has_rollback(&host) {
-            config.membership.witness_timeout = Duration::ZERO;
         }
         let failed_read_count = host.disk.get_failed_read_count();
         let running_node;

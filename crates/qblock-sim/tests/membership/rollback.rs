@@ -285,24 +285,6 @@ fn ends_at_limit_if_only_witness_is_stopped_paused_or_partitioned() {
     }
 }
 
-#[test]
-fn reports_vote_after_rollback_whose_witness_is_reachable() {
-    let options = ClusterOptions {
-        configure_node: |config, _| config.membership.witness_timeout = Duration::ZERO,
-        ..create_options(0)
-    };
-    let result = Cluster::try_run(options, async |cluster| {
-        let (name, _) = lose_write(&cluster, Cluster::kill_process).await;
-        // The writer's commit marks would reconnect it within the node's first round trips.
-        sleep(Duration::from_millis(50)).await;
-        cluster.start_process(&name);
-        sleep(OBSERVATION_PERIOD).await;
-    });
-
-    let message = result.unwrap_err().message;
-    assert!(message.ends_with("its witness gateway-0 is reachable"), "message={message}");
-}
-
 /// Stops all processes directly after a write with two copies, and rolls the first member back over it.
 /// No stored witness shows that. Returns the written value.
 async fn lose_unwitnessed_write(cluster: &Rc<Cluster>, is_marked: bool) -> (Roles, u64) {

@@ -3,17 +3,17 @@
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use qblock_client::ClusterDirectory;
 use qblock_disk::{Backend, open_disk, start_heap_prefaulting};
-use qblock_node::{Node, NodeConfig};
+use qblock_node::{Node, NodeConfig, ThreadedWitnessFile};
 use qblock_protocol::Role;
 use qblock_protocol::labels::DEFAULT_RACK;
 use qblock_protocol::message::control::NodeDescription;
-use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_quorum::ClusterConfig;
 use qblock_store::StoreConfig;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -22,6 +22,7 @@ use super::GlobalOptions;
 use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
 use crate::process_report::ProcessReporter;
+use crate::runtime_directory::open_runtime_file;
 use crate::service::{
     PollingOption, is_wildcard_address, listen_for_termination, open_service_directory,
     read_host_name,
@@ -54,6 +55,10 @@ pub struct RunArguments {
     /// registered label, that of its machine's other nodes, or "default"]
     #[arg(long, value_name = "NAME", value_parser = parse_label)]
     rack: Option<String>,
+    /// Private directory on tmpfs, by which the node tells a restart from a reboot
+    /// [default: /dev/shm/qblock-UID]
+    #[arg(long, value_name = "DIRECTORY")]
+    runtime_directory: Option<PathBuf>,
     /// auto, io_uring or thread_pool
     #[arg(long, value_name = "BACKEND", default_value = "auto", env = "QBLOCK_DISK_BACKEND")]
     disk_backend: Backend,
@@ -71,11 +76,15 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     config.name = Some(directory.name().into());
     config.disk_probe_interval = Some(DISK_PROBE_INTERVAL);
     let _witness_lock = lock_witness_directory(&directory, &arguments.data)?;
-    config.witness_path = Some(directory.path().join("witness"));
+    config.witness_file =
+        Some(Rc::new(ThreadedWitnessFile::new(directory.path().join("witness"))?));
+    let runtime_file = open_runtime_file(
+        arguments.runtime_directory.as_deref(),
+        config.store.cluster_id,
+        directory.name(),
+    )?;
+    config.runtime_file = runtime_file.map(|file| Rc::new(file) as _);
     config.filesystem_id = read_filesystem_id(&arguments.data);
-    // Peers can take this long to notice the connections that a reboot has ended.
-    let uptime = Duration::from_secs(rustix::system::sysinfo().uptime as u64);
-    config.membership.witness_timeout += DEAD_PEER_TIMEOUT.saturating_sub(uptime);
     tracing::info!(name = directory.name(), description = ?config.description, "starting the node");
     let open_node = async {
         let disk = open_disk(&arguments.data, arguments.disk_backend)?;

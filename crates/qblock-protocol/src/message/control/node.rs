@@ -106,6 +106,13 @@ pub struct NodeReport {
     /// Whether the node has yet to compare its copies with its partners after a restart.
     pub may_have_missed_writes: bool,
     pub has_witness_file_failed: bool,
+    /// Whether this start is confirmed in all groups (R9). The leader changes the witnesses of no
+    /// other node, and answers its heartbeats only with a state that it has checked to be the latest.
+    pub is_confirmed: bool,
+    /// Groups in which the node does not vote because its start is unconfirmed.
+    pub unconfirmed_group_count: u64,
+    /// The members of those groups that have not compared the node's log.
+    pub awaited_partner_ids: Vec<NodeId>,
     pub space: SpaceReport,
     /// Blocks that the node has yet to repair.
     pub repair_backlog_count: u64,

@@ -1,0 +1,157 @@
+//! The ways in which a start is confirmed in all of the node's groups (R9).
+
+use qblock_protocol::message::control::NodeReport;
+use qblock_protocol::message::position::ConfirmStart;
+use qblock_protocol::message::session::Witness;
+use qblock_protocol::{ClusterId, GroupEntry, HistoryId, Member, Revision, guard};
+use qblock_store::{Recovery, RecoveryOutcome};
+
+use super::identity::check_witness;
+use super::metadata::{Metadata, MetadataChange, Registration};
+use crate::identity::IdentityEvent;
+use crate::journal::Change;
+use crate::position_files::{OwnPosition, RuntimePosition};
+use crate::purge::PurgeSummary;
+use crate::replica::Replica;
+use crate::{NodeError, RuntimeFile};
+
+/// Compares the log with the node's own files, which are kept current from then on. A log that
+/// contains the runtime position inherits the previous process's confirmation.
+pub(crate) async fn check_position_files(
+    replica: &Replica,
+    recovery: &Recovery,
+) -> Result<(), NodeError> {
+    let files = replica.log.position_files();
+    let (witnesses, runtime) = (files.read_witness_file().await?, files.read_runtime_file());
+    // Any other store requests a new incarnation, whose number a reinstalled cluster can reuse.
+    if recovery.outcome == RecoveryOutcome::Intact {
+        let stored_member = replica.identity.get_member();
+        if guard!("R9.start-checks-witness-file") {
+            witnesses.into_iter().for_each(|witness| check_witness(replica, witness));
+        }
+        if let Some(RuntimePosition { position, is_confirmed }) = runtime {
+            if guard!("R9.start-checks-runtime-position") {
+                check_witness(replica, position.witness);
+            }
+            if is_confirmed || !guard!("R9.restart-inherits-only-confirmation") {
+                replica.identity.handle_event(IdentityEvent::Confirmed(position.witness.member));
+            }
+        }
+        // Only here is the state still that of the restored disk.
+        if let Some(retired) = stored_member.filter(|_| replica.identity.get_member().is_none()) {
+            let summary = PurgeSummary::from_stored_state(&replica.cluster.state(), retired);
+            replica.journal.append(Change::Purge(retired, summary));
+        }
+    }
+    files.start_writing().await
+}
+
+/// Confirms the next start of a stopped node whose journal has `metadata`, unless its machine
+/// reboots first. A flag in the journal would also confirm a later restore of that journal.
+pub(crate) fn confirm_next_start(
+    file: &dyn RuntimeFile,
+    metadata: &Metadata,
+    cluster_id: ClusterId,
+    history_id: HistoryId,
+) {
+    if let (Some(Registration::Granted(member)), Some(&position)) =
+        (metadata.registration, metadata.boots.last())
+    {
+        let (history_id, witness) = (Some(history_id), Witness { member, position });
+        let position = OwnPosition { cluster_id, history_id, witness };
+        RuntimePosition { position, is_confirmed: true }.write_to(file);
+    }
+}
+
+pub(super) async fn handle_confirm_start(replica: &Replica, request: ConfirmStart) -> bool {
+    let identity = &replica.identity;
+    let is_same_start = identity.boot.get().boot_id == request.boot_id;
+    let Some(member) = identity.get_member().filter(|_| is_same_start) else { return false };
+    if !identity.is_confirmed() {
+        confirm_start(replica, member, "the operator");
+    }
+    true
+}
+
+/// Records that the node has merged a state which the leader read after this start.
+pub(crate) fn handle_leader_state(replica: &Replica, revision: Revision) {
+    if revision > Revision::ZERO && replica.cluster.state().revision() >= revision {
+        replica.identity.has_leader_state.set(true);
+        update_confirmation(replica);
+    }
+}
+
+/// Confirms the start if the replies so far suffice.
+pub(super) fn update_confirmation(replica: &Replica) {
+    let identity = &replica.identity;
+    let Some(member) = identity.get_checked_member() else { return };
+    if !identity.is_confirmed() {
+        if have_all_partners_replied(replica, member) {
+            confirm_start(replica, member, "its partners");
+        } else if have_witnesses_replied(replica, member) {
+            confirm_start(replica, member, "its witnesses");
+        }
+    }
+    if identity.is_confirmed() && replica.journal.metadata().has_uncertified_votes {
+        replica.journal.append_metadata(MetadataChange::SetUncertifiedVotes(false));
+        identity.boot_entries.take();
+    }
+}
+
+fn confirm_start(replica: &Replica, member: Member, source: &str) {
+    tracing::info!(source, "this start is confirmed");
+    replica.identity.handle_event(IdentityEvent::Confirmed(member));
+    replica.log.position_files().update_runtime_file();
+    replica.events.report_changed.notify_one();
+}
+
+/// The map can be as old as the log. It then lacks only groups that the node has joined since, and
+/// each of their members stores a position that shows it. An empty map lacks the first groups too.
+fn have_all_partners_replied(replica: &Replica, member: Member) -> bool {
+    let is_settled = |group: GroupEntry| {
+        let leaving = group.change.filter(|it| it.joining == member).map(|it| it.leaving);
+        !group.iter_participants().any(|other| other == member)
+            || (group.members.into_iter())
+                .filter(|&other| other != member && Some(other) != leaving)
+                .all(|other| replica.identity.is_compared(other))
+    };
+    (replica.cluster.state().group_count() > 0 || !guard!("R9.confirmation-needs-map"))
+        && replica.groups.borrow().iter().all(|(_, group)| is_settled(group))
+}
+
+fn have_witnesses_replied(replica: &Replica, member: Member) -> bool {
+    let (identity, state) = (&replica.identity, replica.cluster.state());
+    let Some(entry) = state.get_node(member.node_id) else { return false };
+    let has_replied = |node_id| {
+        let witness = state.get_node(node_id).map(|witness| witness.to_member());
+        witness.and_then(|witness| identity.get_stored_position(witness)).is_some_and(|stored| {
+            stored.witness_revision == Some(entry.witness_revision)
+                || !guard!("R9.new-witness-does-not-count")
+        })
+    };
+    (identity.has_leader_state.get() || !guard!("R9.confirmation-needs-leader"))
+        && entry.has_current_witnesses(state.revision())
+        && guard!(
+            "R9.confirmation-needs-two-witnesses",
+            entry.witness_ids.is_majority(has_replied),
+            else entry.witness_ids.iter().copied().any(has_replied)
+        )
+}
+
+/// Reports the groups in which the node would vote if it were confirmed, and whom they await.
+pub(crate) fn report_confirmation(replica: &Replica, report: &mut NodeReport) {
+    let identity = &replica.identity;
+    report.is_confirmed = identity.is_confirmed();
+    if identity.get_checked_member().is_none() || report.is_confirmed {
+        return;
+    }
+    for (members, group_ids) in replica.groups.borrow().replica_sets() {
+        let awaited = identity.list_awaited_partners(members);
+        if !awaited.is_empty() {
+            report.unconfirmed_group_count += group_ids.len() as u64;
+            report.awaited_partner_ids.extend(awaited.iter().map(|partner| partner.node_id));
+        }
+    }
+    report.awaited_partner_ids.sort_unstable();
+    report.awaited_partner_ids.dedup();
+}

@@ -1,0 +1,50 @@
+//! The directory on tmpfs in which a node keeps its runtime position (R9).
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use qblock_node::TmpfsRuntimeFile;
+use qblock_protocol::ClusterId;
+use rustix::fs::{FsWord, statfs};
+use rustix::process::geteuid;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// `TMPFS_MAGIC` of `statfs(2)`.
+const TMPFS_TYPE: FsWord = 0x0102_1994;
+
+/// Opens the runtime file of a node in `directory`, or in the user's default directory. Returns
+/// `None` if that is not on tmpfs, where a disk image could contain the file.
+pub fn open_runtime_file(
+    directory: Option<&Path>,
+    cluster_id: ClusterId,
+    node_name: &str,
+) -> Result<Option<TmpfsRuntimeFile>> {
+    let default_directory = PathBuf::from(format!("/dev/shm/qblock-{}", geteuid().as_raw()));
+    let directory = directory.unwrap_or(&default_directory);
+    let open_file = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        if statfs(directory)?.f_type != TMPFS_TYPE {
+            tracing::warn!(
+                ?directory,
+                "the runtime directory is not on tmpfs, so every start counts as a reboot"
+            );
+            return Ok(None);
+        }
+        // Any user can create a directory in /dev/shm, and a forged position would retire the node.
+        let metadata = fs::metadata(directory)?;
+        ensure!(
+            metadata.uid() == geteuid().as_raw() && metadata.mode() & 0o022 == 0,
+            "another user owns it or can write to it"
+        );
+        let name = format!("{:016x}-{:016x}", cluster_id.get(), xxh3_64(node_name.as_bytes()));
+        Ok(Some(TmpfsRuntimeFile::open(&directory.join(name))?))
+    };
+    open_file().with_context(|| {
+        format!(
+            "cannot use the runtime directory {directory:?}; pass --runtime-directory with a \
+             private directory on tmpfs"
+        )
+    })
+}
