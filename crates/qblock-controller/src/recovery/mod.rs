@@ -2,6 +2,7 @@
 //!
 //! `journal/controller-recovery.md` explains why a rebuild reuses no epoch, revision or identifier.
 
+mod absent_nodes;
 mod backup;
 mod conflict;
 mod rebuild;
@@ -28,10 +29,17 @@ pub enum RecoveryError {
     #[error("no reachable node has a cluster map; start the nodes and repeat the command")]
     NoClusterMap,
     #[error(
-        "{group_count} group(s) have no reachable majority; start the nodes {node_names:?} and \
-         repeat the command, with --force only if their disks are lost or were rolled back"
+        "{group_count} group(s) have no reachable majority, and the nodes {node_names:?} do not reply \
+         or have lost their data. They alone can know of new volumes, snapshots, deletions, reverts \
+         and revocations, which the rebuild would undo. Start them and repeat the command, or give \
+         them up with `--abandon {}`, which removes and revokes each one that does not reply",
+        shell_words::join(.node_names)
     )]
     NoMajority { group_count: usize, node_names: Vec<String> },
+    #[error("--abandon names {name:?}, but the nodes' cluster map has no such node")]
+    UnknownNode { name: String },
+    #[error("node {name:?} replies and has its data; repeat the command without abandoning it")]
+    NodeIntact { name: String },
     #[error(
         "the members of group_id={0} have not finished a replica set change or stored their new \
          entry; repeat the command"

@@ -14,6 +14,7 @@ use qblock_rpc::Network;
 use serde::Serialize;
 use tokio::time::sleep;
 
+use super::absent_nodes::{check_absent_nodes, remove_abandoned_nodes};
 use super::survey::Survey;
 use super::{Backup, RecoveryError};
 use crate::machine::{REBUILD_MARGIN, StateMachine, count_rebuilds, fence_volume};
@@ -26,8 +27,8 @@ const ROUND_DELAY_STEP: Duration = Duration::from_secs(1);
 pub struct RebuildOptions {
     /// Supplies the entries that are newer in it than on every reachable node.
     pub backup: Option<Backup>,
-    /// Accepts groups without a reachable majority, whose latest changes can then be lost.
-    pub is_forced: bool,
+    /// Nodes whose stored state is given up. Those that do not reply are removed and revoked.
+    pub abandoned_names: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -35,8 +36,10 @@ pub struct RebuildReport {
     pub revision: Revision,
     pub reachable_node_count: usize,
     pub volume_count: usize,
-    /// Zero unless the rebuild was forced.
+    /// Groups without a reachable majority, which need `qblock group rebuild`.
     pub unconfirmed_group_count: usize,
+    /// The abandoned nodes that did not reply.
+    pub removed_node_names: Vec<String>,
     /// Nodes with the map of another history, which has no volumes. They must be emptied.
     pub other_history_node_names: Vec<String>,
 }
@@ -58,7 +61,7 @@ pub async fn rebuild_controllers(
     let survey = surveys.remove(&history_id).unwrap_or_default();
     let other_history_node_names =
         surveys.into_values().flat_map(|other| other.list_node_names()).collect();
-    check_majorities(&survey, options.is_forced)?;
+    check_majorities(&survey, &options.abandoned_names)?;
     let revisions = survey.groups.iter().map(|group| group.entry.revision);
     let highest_revision = revisions.fold(survey.state.highest_revision(), Revision::max);
     let request = BeginRebuild { request_id: cluster.generate_random(), highest_revision };
@@ -70,11 +73,11 @@ pub async fn rebuild_controllers(
             .unwrap_or_default()
     };
     let (mut survey, revision) =
-        fence_groups(survey, revision, read_nodes, options.is_forced).await?;
+        fence_groups(survey, revision, read_nodes, &options.abandoned_names).await?;
     let mut update = create_successor_state(&survey, revision.next());
-    // Without a majority of each group, an unknown volume can have acknowledged writes. A history
-    // without volumes must remain one, so that it still yields to another history.
-    if check_majorities(&survey, options.is_forced)? == 0 && survey.state.has_volumes() {
+    let removed_node_names = remove_abandoned_nodes(&mut update, &survey, &options.abandoned_names);
+    // A history without volumes must remain one, so that it still yields to another history.
+    if survey.state.has_volumes() {
         delete_unknown_volumes(&mut update);
     }
     // The nodes come first, so that a second loss of the controllers cannot reissue these epochs.
@@ -83,7 +86,8 @@ pub async fn rebuild_controllers(
         revision: update.revision,
         reachable_node_count: survey.node_names.len(),
         volume_count: update.volumes.len(),
-        unconfirmed_group_count: check_majorities(&survey, options.is_forced)?,
+        unconfirmed_group_count: check_majorities(&survey, &options.abandoned_names)?,
+        removed_node_names,
         other_history_node_names,
     };
     cluster.call_controller(&RestoreState { state: update.into() }).await??;
@@ -113,7 +117,7 @@ async fn fence_groups(
     mut survey: Survey,
     mut revision: Revision,
     read_nodes: impl AsyncFn() -> Survey,
-    is_forced: bool,
+    abandoned_names: &BTreeSet<String>,
 ) -> Result<(Survey, Revision), RecoveryError> {
     let mut round_count = 0;
     loop {
@@ -126,7 +130,7 @@ async fn fence_groups(
         if count_rebuilds(survey.state.highest_revision()) > count_rebuilds(revision) {
             return Err(RecoveryError::Superseded);
         }
-        check_majorities(&survey, is_forced)?;
+        check_majorities(&survey, abandoned_names)?;
         match find_unfenced_group(&survey, revision) {
             None => return Ok((survey, revision)),
             Some(group_id) if round_count == MAX_ROUND_COUNT => {
@@ -148,29 +152,19 @@ fn find_unfenced_group(survey: &Survey, revision: Revision) -> Option<GroupId> {
     index.map(|index| GroupId::new(index as u32))
 }
 
-/// Returns the number of groups without a reachable majority, which is zero unless `is_forced`.
-/// Even then, it refuses a backup whose entries the reachable members do not confirm.
-fn check_majorities(survey: &Survey, is_forced: bool) -> Result<usize, RecoveryError> {
+/// Returns the number of groups without a reachable majority. Refuses a backup whose entries the
+/// reachable members do not confirm.
+fn check_majorities(
+    survey: &Survey,
+    abandoned_names: &BTreeSet<String>,
+) -> Result<usize, RecoveryError> {
     if survey.groups.is_empty() || survey.node_names.is_empty() {
         return Err(RecoveryError::NoClusterMap);
     }
     if let Some(transfer) = survey.unconfirmed_transfer.clone() {
         return Err(RecoveryError::BackupAheadOfNodes { transfer });
     }
-    let groups: Vec<_> = (survey.groups.iter().map(|group| group.entry))
-        .filter(|group| survey.count_reachable_members(group) < QUORUM_SIZE)
-        .collect();
-    if groups.is_empty() || is_forced {
-        return Ok(groups.len());
-    }
-    let node_names: BTreeSet<_> = (groups.iter().flat_map(|group| group.members))
-        .filter(|member| !survey.connections.contains_key(member))
-        .filter_map(|member| Some(survey.state.get_node(member.node_id)?.name.clone()))
-        .collect();
-    Err(RecoveryError::NoMajority {
-        group_count: groups.len(),
-        node_names: Vec::from_iter(node_names),
-    })
+    check_absent_nodes(survey, abandoned_names)
 }
 
 fn iter_groups(survey: &Survey, revision: Revision) -> impl Iterator<Item = (GroupId, GroupEntry)> {
@@ -188,13 +182,13 @@ fn create_successor_state(survey: &Survey, revision: Revision) -> StateUpdate {
     update.gateways.iter_mut().for_each(|gateways| gateways.revision = revision);
     update.nodes.iter_mut().for_each(|node| node.revision = revision);
     update.groups = iter_groups(survey, revision).collect();
-    // Only a forced rebuild leaves a change in progress. Its decision defines the next epoch (R6).
+    // Only a group without a majority keeps a change in progress. Its decision defines the next epoch (R6).
     for (_, group) in update.groups.iter_mut().filter(|(_, group)| group.change.is_none()) {
         group.epoch = GroupEpoch::new(group.epoch.get() + u64::from(REBUILD_MARGIN));
     }
     let mut names = BTreeSet::new();
     let mut volumes = Vec::from_iter(&mut update.volumes);
-    // A volume that an earlier rebuild omitted must not take the name of a listed one.
+    // The entry of the latest rebuild keeps its name.
     volumes.sort_by_key(|volume| count_rebuilds(volume.revision));
     for volume in volumes.into_iter().rev().map(Arc::make_mut) {
         volume.revision = revision;

@@ -28,6 +28,8 @@ pub(super) struct Survey {
     pub connections: BTreeMap<Member, Connection>,
     /// The nodes that supplied a copy. One without an incarnation is in no majority.
     pub node_names: BTreeSet<String>,
+    /// The nodes that replied, also with an empty state or that of another history.
+    pub replying_names: BTreeSet<String>,
     /// A completed transfer of blocks, or a conflicting change, that only the backup knows of.
     pub unconfirmed_transfer: Option<String>,
     unregistered_connections: Vec<Connection>,
@@ -49,7 +51,7 @@ impl Survey {
         backup: Option<&ClusterState>,
     ) -> BTreeMap<Option<HistoryId>, Self> {
         let mut surveys = BTreeMap::<_, Self>::new();
-        let mut visited = BTreeSet::new();
+        let (mut visited, mut replying_names) = (BTreeSet::new(), BTreeSet::new());
         loop {
             let states = surveys.values().map(|survey| &survey.state).chain(backup);
             let nodes = states.flat_map(ClusterState::iter_nodes);
@@ -66,12 +68,17 @@ impl Survey {
                         survey.merge_copy(None, select_backup_entries(&survey.state, backup));
                     }
                 }
+                surveys.values_mut().for_each(|it| it.replying_names.clone_from(&replying_names));
                 return surveys;
             }
             let reads = stream::iter(&unvisited).map(|address| read_node(network, address));
             let mut reads = reads.buffer_unordered(CONCURRENT_CALL_COUNT);
             while let Some(read) = reads.next().await {
                 let Some((name, member, connection, copy)) = read else { continue };
+                replying_names.insert(name.clone());
+                if copy.groups.is_empty() {
+                    continue;
+                }
                 let survey = surveys.entry(copy.history_id).or_default();
                 // Two addresses can lead to one node, which must count once.
                 let is_new_name = survey.node_names.insert(name);
@@ -161,7 +168,7 @@ impl Survey {
     }
 }
 
-/// Returns the node's name, member and copy, or `None` if the node is unreachable, has no map, or has
+/// Returns the node's name, member and copy, or `None` if the node is unreachable or has
 /// the member of another name than its certificate.
 async fn read_node(
     network: &Rc<dyn Network>,
@@ -174,8 +181,7 @@ async fn read_node(
     let node_id = member.map(|member| member.node_id);
     let copy = call_node(&connection, &FetchState { known_revision: Revision::ZERO }).await?;
     let copy = copy.decode();
-    let is_valid = !copy.groups.is_empty()
-        && copy.history_id == hello.history_id
+    let is_valid = copy.history_id == hello.history_id
         && copy.nodes.iter().all(|node| Some(node.node_id) != node_id || node.name == name);
     is_valid.then_some((name, member, connection, copy))
 }

@@ -7,8 +7,8 @@ use qblock_controller::{
     Backup, DecodeError, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
 };
 use qblock_protocol::message::control::{
-    AdminCommand, BeginRebuild, ControlError, Heartbeat, NodeCommand, PoolCommand, RestoreState,
-    Setting, VolumeCommand,
+    AdminCommand, BeginRebuild, ControlError, NodeCommand, PoolCommand, RestoreState, Setting,
+    VolumeCommand,
 };
 use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{
@@ -26,6 +26,13 @@ async fn run_rebuild(
     options: RebuildOptions,
 ) -> Result<RebuildReport, RecoveryError> {
     rebuild_controllers(&cluster.0.cluster, &cluster.0.network, options).await
+}
+
+fn abandon_nodes(names: &[&str]) -> RebuildOptions {
+    RebuildOptions {
+        backup: None,
+        abandoned_names: names.iter().map(|&name| name.into()).collect(),
+    }
 }
 
 /// Returns the entry with which the controllers would start a change of group 0.
@@ -158,25 +165,34 @@ async fn serves_after_restart_with_one_node_down_and_after_leader_change_with_al
 }
 
 #[tokio::test(start_paused = true)]
-async fn serves_after_restart_once_silent_members_are_removed_by_force() {
+async fn serves_after_restart_only_once_one_command_removes_all_awaited_nodes() {
     run_test(async {
         let mut cluster = TestCluster::start(3, 4).await;
         for node in &mut cluster.nodes {
             node.stop_tasks().await;
         }
         cluster.restart_controllers().await;
-        let removal = NodeCommand::Remove { is_forced: true };
-        let revision = cluster.log.borrow_state().revision();
-
-        cluster.change_node("node-0", removal).await.unwrap();
+        let remove_nodes = async |names: &[&str]| {
+            let names = names.iter().map(|&name| name.into()).collect();
+            cluster.run_command(AdminCommand::RemoveNodes { names }).await
+        };
         let state = cluster.log.borrow_state().clone();
-        assert_eq!(state.revision(), revision);
-        assert!(state.revocations().contains(Role::Node, "node-0"));
-        cluster.restart_controllers().await;
-        cluster.change_node("node-1", removal).await.unwrap();
 
-        let modes = Vec::from_iter(cluster.fetch_state().await.iter_nodes().map(|node| node.mode));
-        assert_eq!(modes, [NodeMode::Removed, NodeMode::Removed, NodeMode::Active]);
+        for names in [&["node-0"][..], &["node-1", "node-2"]] {
+            let result = remove_nodes(names).await;
+            assert!(matches!(result, Err(ControlError::NotReady { .. })), "result={result:?}");
+        }
+        let result = remove_nodes(&["node-0", "node-1", "node-2", "node-9"]).await;
+        assert!(matches!(result, Err(ControlError::NodeNotFound { .. })), "result={result:?}");
+        assert_eq!(*cluster.log.borrow_state(), state);
+        remove_nodes(&["node-0", "node-1", "node-2"]).await.unwrap();
+
+        let state = cluster.fetch_state().await;
+        for node in state.iter_nodes() {
+            assert_eq!(node.mode, NodeMode::Removed);
+            assert!(state.revocations().contains(Role::Node, &node.name));
+        }
+        remove_nodes(&["node-0"]).await.unwrap();
         cluster.create_volume("disk").await;
     })
     .await;
@@ -268,18 +284,36 @@ async fn reuses_no_volume_id_after_more_creations_than_rebuild_skips() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refuses_rebuild_without_majority_of_group_unless_forced() {
+async fn refuses_rebuild_without_majority_of_group_until_all_absent_nodes_are_abandoned() {
     run_test(async {
-        let mut cluster = TestCluster::start(3, 4).await;
-        cluster.nodes[0].stop_tasks().await;
-        cluster.nodes[1].stop_tasks().await;
+        let mut cluster = TestCluster::start(4, 1).await;
+        let members = cluster.get_group(GroupId::ZERO).members;
+        let [first, second, survivor] = members.map(|member| cluster.find_node_index(member));
+        let spare = (0..4).find(|index| ![first, second, survivor].contains(index)).unwrap();
+        for index in [first, second, spare] {
+            cluster.nodes[index].stop_tasks().await;
+        }
         cluster.replace_with_empty_controllers().await;
+        let names = [first, second, spare, survivor, 9].map(|index| format!("node-{index}"));
+        let names = names.each_ref().map(String::as_str);
 
-        let error = run_rebuild(&cluster, RebuildOptions::default()).await.unwrap_err();
-        assert!(error.to_string().contains(r#"["node-0", "node-1"]"#), "error={error}");
+        for count in [0, 1, 2] {
+            let error = run_rebuild(&cluster, abandon_nodes(&names[..count])).await.unwrap_err();
+            let RecoveryError::NoMajority { node_names, .. } = &error else { panic!("{error}") };
+            assert_eq!(node_names.len(), 3, "error={error}");
+        }
+        let result = run_rebuild(&cluster, abandon_nodes(&names[..4])).await;
+        assert!(matches!(result, Err(RecoveryError::NodeIntact { .. })), "result={result:?}");
+        let result = run_rebuild(&cluster, abandon_nodes(&names[4..])).await;
+        assert!(matches!(result, Err(RecoveryError::UnknownNode { .. })), "result={result:?}");
+        let report = run_rebuild(&cluster, abandon_nodes(&names[..3])).await.unwrap();
 
-        let report = run_rebuild(&cluster, RebuildOptions { backup: None, is_forced: true }).await;
-        assert_eq!(report.unwrap().unconfirmed_group_count, 4);
+        assert_eq!((report.unconfirmed_group_count, report.removed_node_names.len()), (1, 3));
+        let state = cluster.nodes[survivor].peer.cluster.state();
+        for name in &names[..3] {
+            assert_eq!(state.find_node(name).unwrap().mode, NodeMode::Removed);
+            assert!(state.revocations().contains(Role::Node, name));
+        }
     })
     .await;
 }
@@ -320,7 +354,7 @@ async fn restores_newest_entries_from_backup_and_nodes_with_one_node_down() {
         cluster.replace_with_empty_controllers().await;
 
         let backup = Some(Backup::from_bytes(&bytes, CLUSTER_ID).unwrap());
-        run_rebuild(&cluster, RebuildOptions { backup, is_forced: false }).await.unwrap();
+        run_rebuild(&cluster, RebuildOptions { backup, ..Default::default() }).await.unwrap();
 
         cluster.nodes[0].start_tasks();
         cluster.wait_for_distribution().await;
@@ -342,7 +376,7 @@ fn create_divergent_backup(state: ClusterState) -> RebuildOptions {
     update.pools.iter_mut().for_each(|pools| pools.revision = revision);
     update.settings.iter_mut().for_each(|settings| settings.revision = revision);
     let backup = Backup { cluster_id: CLUSTER_ID, state: update.into() };
-    RebuildOptions { backup: Some(backup), is_forced: false }
+    RebuildOptions { backup: Some(backup), ..Default::default() }
 }
 
 #[tokio::test(start_paused = true)]
@@ -400,70 +434,28 @@ async fn keeps_writer_that_backup_lacks() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restores_omitted_volume_under_another_name_than_listed_volume() {
+async fn deletes_volume_that_only_abandoned_nodes_know_and_refuses_them() {
     run_test(async {
         let mut cluster = TestCluster::start(3, 4).await;
         let listed_id = cluster.create_volume("disk").await;
-        let omitted_id = listed_id.next();
-        let omitted = VolumeEntry {
-            volume_id: omitted_id,
-            ..VolumeEntry::clone(&*cluster.fetch_volume("disk").await)
-        };
         cluster.wait_for_distribution().await;
-        for node in &mut cluster.nodes[..2] {
-            node.stop_tasks().await;
-            let volumes = vec![omitted.clone().into()];
-            node.peer.cluster.merge_state(StateUpdate { volumes, ..StateUpdate::default() });
-        }
-        cluster.replace_with_empty_controllers().await;
-        run_rebuild(&cluster, RebuildOptions { backup: None, is_forced: true }).await.unwrap();
-        cluster.nodes[..2].iter_mut().for_each(TestNode::start_tasks);
-        cluster.wait_for_distribution().await;
-        let find_id = |state: &ClusterState| state.find_volume("disk").unwrap().volume_id;
-        assert_eq!(find_id(&cluster.nodes[0].peer.cluster.state()), listed_id);
-        cluster.replace_with_empty_controllers().await;
-
-        run_rebuild(&cluster, RebuildOptions::default()).await.unwrap();
-
-        assert_eq!(find_id(&cluster.fetch_state().await), listed_id);
-        assert_eq!(cluster.fetch_volume("disk.2").await.volume_id, omitted_id);
-    })
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn adopts_latest_entry_of_omitted_volume_once_two_members_have_reported() {
-    run_test(async {
-        let mut cluster = TestCluster::start(3, 4).await;
-        let volume_id = cluster.create_volume("disk").await.next();
-        let first =
-            VolumeEntry { volume_id, ..VolumeEntry::clone(&*cluster.fetch_volume("disk").await) };
-        let second =
-            VolumeEntry { revision: first.revision.next(), size_bytes: 512, ..first.clone() };
-        cluster.wait_for_distribution().await;
-        for node in &mut cluster.nodes[..2] {
-            node.stop_tasks().await;
-        }
-        cluster.replace_with_empty_controllers().await;
-        run_rebuild(&cluster, RebuildOptions { backup: None, is_forced: true }).await.unwrap();
         cluster.nodes[2].stop_tasks().await;
-        cluster.log.rotate_leader();
-        let mut adopted_volumes = Vec::new();
-
-        for (node, volume) in cluster.nodes.iter().zip([&first, &second]) {
-            let heartbeat = Heartbeat {
-                known_revision: cluster.log.borrow_state().revision(),
-                omitted_volumes: vec![volume.clone()],
-                ..node.create_heartbeat(LogPosition::default())
-            };
-            node.peer.call_leader(&heartbeat).await.unwrap();
-            sleep(Duration::from_secs(10)).await;
-            adopted_volumes.push(cluster.log.borrow_state().get_volume(volume_id).cloned());
+        let unknown_id = cluster.create_volume("unknown").await;
+        cluster.wait_for_distribution().await;
+        for node in &mut cluster.nodes[..2] {
+            node.stop_tasks().await;
         }
+        cluster.replace_with_empty_controllers().await;
+        cluster.nodes[2].start_tasks();
 
-        let [None, Some(volume)] = &adopted_volumes[..] else { panic!("{adopted_volumes:?}") };
-        assert_eq!((&*volume.name, volume.size_bytes), ("disk.2", 512));
-        assert!(volume.unclean_epoch > Some(second.attach_epoch), "volume={volume:?}");
+        run_rebuild(&cluster, abandon_nodes(&["node-0", "node-1"])).await.unwrap();
+
+        let state = cluster.fetch_state().await;
+        assert!(state.get_volume(listed_id).is_some() && state.is_volume_deleted(unknown_id));
+        let node = &cluster.nodes[0];
+        let heartbeat = node.create_heartbeat(LogPosition::default());
+        let error = node.peer.cluster.call_controller(&heartbeat).await.unwrap_err();
+        assert!(error.refusal.is_some(), "error={error}");
     })
     .await;
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use qblock_controller::{
-    Backup, ControllerConfig, RebuildOptions, rebuild_controllers, run_controller,
+    Backup, ControllerConfig, RebuildOptions, RebuildReport, rebuild_controllers, run_controller,
 };
 use qblock_protocol::message::control::{
     AdminCommand, ControllerInfo, GetStatus, RemoveController,
@@ -71,9 +71,10 @@ pub struct RebuildFlags {
     /// Confirm that all volumes are detached, which fails the writes that are in flight
     #[arg(long)]
     yes: bool,
-    /// Accept groups whose majority is lost for good. Their latest changes can be lost
-    #[arg(long)]
-    force: bool,
+    /// Give up what these absent or emptied nodes stored, and remove and revoke the absent ones. Volumes,
+    /// deletions and revocations that only they know are undone
+    #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',', value_parser = parse_name)]
+    abandon: Vec<String>,
 }
 
 impl Command {
@@ -220,7 +221,8 @@ async fn rebuild_state(
     };
     let backup = backup_path
         .map(|path| read_backup(path).with_context(|| format!("cannot read the backup {path:?}")));
-    let rebuild_options = RebuildOptions { backup: backup.transpose()?, is_forced: flags.force };
+    let abandoned_names = flags.abandon.into_iter().collect();
+    let rebuild_options = RebuildOptions { backup: backup.transpose()?, abandoned_names };
     ensure!(
         flags.yes,
         "a rebuild detaches every volume, and writes that are in flight at that moment fail; \
@@ -230,20 +232,32 @@ async fn rebuild_state(
     let spinner = start_spinner("Rebuilding the controllers' state from the nodes");
     let report = rebuild_controllers(&cluster, &network, rebuild_options).await?;
     drop(spinner);
-    options.output.print_report(&report, |report| {
-        let summary = format!(
-            "Rebuilt {} volume(s) from {} node(s) as revision {}. Groups without a majority: {}.",
-            report.volume_count,
-            report.reachable_node_count,
-            report.revision,
-            report.unconfirmed_group_count
+    options.output.print_report(&report, format_rebuild_report)
+}
+
+fn format_rebuild_report(report: &RebuildReport) -> String {
+    let RebuildReport { revision, reachable_node_count, volume_count, .. } = report;
+    let mut lines = vec![format!(
+        "Rebuilt {volume_count} volume(s) from {reachable_node_count} node(s) as revision {revision}. \
+         Groups without a majority: {}.",
+        report.unconfirmed_group_count
+    )];
+    if let names @ [_, ..] = &report.removed_node_names[..] {
+        lines.push(format!("Removed the nodes {names:?} and revoked their certificates."));
+    }
+    if report.unconfirmed_group_count > 0 {
+        lines.push(
+            "Volumes, snapshots, deletions, reverts and revocations that only the abandoned nodes \
+             knew are undone. Check `qblock volume list`, repeat those commands, and run `qblock \
+             group rebuild`."
+                .into(),
         );
-        match &report.other_history_node_names[..] {
-            [] => summary,
-            names => format!(
-                "{summary}\nThe nodes {names:?} were given a second cluster map, without volumes. \
-                 Empty their data directories and start them again."
-            ),
-        }
-    })
+    }
+    if let names @ [_, ..] = &report.other_history_node_names[..] {
+        lines.push(format!(
+            "The nodes {names:?} were given a second cluster map, without volumes. Empty their data \
+             directories and start them again."
+        ));
+    }
+    lines.join("\n")
 }
