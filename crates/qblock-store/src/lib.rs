@@ -18,9 +18,9 @@ mod store;
 
 pub use config::StoreConfig;
 pub use copy::{CopyClass, DropCandidate, DropEvidence};
-pub use engine::WrittenBlocks;
 #[cfg(feature = "synthetic")]
 pub use engine::synthetic::{SyntheticCopy, write_synthetic_copies};
+pub use engine::{WrittenBlocks, has_earlier_format};
 pub use error::{DropError, JournalError, OpenError, ReadError, StoreFailed, WriteError};
 pub use format::{DATA_FILE_NAME, DISK_FORMAT_VERSION, SUPERBLOCK_AREA_BYTES, TABLE_FILE_NAME};
 pub use report::{

@@ -28,7 +28,7 @@ impl Engine {
         // The entry for which the timer runs. Later frames usually prove it before the timer expires.
         let mut timed_sequence = None;
         loop {
-            let frame = self.state.borrow_mut().log.seal_frame(Instant::now());
+            let frame = self.state.borrow_mut().seal_frame(Instant::now());
             frames_in_flight.extend(frame.map(|frame| self.write_frame(frame)));
             timed_sequence.take_if(|sequence| !self.state().log.needs_proof(*sequence));
             let last_sequence = self.state().log.get_last_sequence();

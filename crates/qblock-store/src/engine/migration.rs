@@ -1,6 +1,7 @@
 //! Converts a store from an earlier format, in place and in one superblock update.
 //!
-//! A store of format 2 is valid in format 3. In format 1 the log's frames differ. The update limits
+//! A store of format 2 or 3 is valid in format 4, and gets its row digest from its next frame. In format 1
+//! the log's frames differ. The update limits
 //! the log to the valid frames of format 1, and the rest of the log area joins it after being
 //! formatted, as in a new store.
 

@@ -40,6 +40,7 @@ use crate::state::{State, estimate_log_bytes};
 use crate::{LogSequence, Reservation, SpaceClass, StoreConfig, StoreFailed, WriteError};
 pub use block_writer::WrittenBlocks;
 use files::Files;
+pub use open::has_earlier_format;
 pub(crate) use open::open_engine;
 
 const TABLE_LOCK_COUNT: usize = 128;

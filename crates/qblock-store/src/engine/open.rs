@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, stream};
 use qblock_disk::{AlignedBuffer, Disk};
-use qblock_protocol::{PAGE_BYTES, ZERO_PAGE};
+use qblock_protocol::{PAGE_BYTES, ZERO_PAGE, guard};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, yield_now};
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,20 +46,26 @@ pub(crate) async fn open_engine(
     // This empty frame proves the replayed frames and skips the sequences of lost ones. Its open
     // count keeps a later recovery from accepting the frames that this one discarded.
     let sequence = end.sequence.max(log.proven_sequence).max(loader.table_sequence);
-    let header = FrameHeader {
+    let mut header = FrameHeader {
         position: end.position,
         last_sequence: sequence,
         proven_sequence: sequence,
         open_count: log.open_count + 1,
+        row_digest: None,
     };
     let frame = FrameBuilder::default();
     log.boundaries.push_back(header.get_end(frame.count_stored_bytes()));
 
+    // Rows of different times each have a valid checksum, as in a table that was copied out of order.
+    let has_other_rows = guard!("R19.row-digest")
+        && end.row_digest.is_some_and(|digest| digest != loader.compute_row_digest());
     let is_log_incomplete = superblock.is_damaged
+        || has_other_rows
         || log.is_damaged
         || sequence > end.sequence
         || loader.is_table_stale();
     let mut loaded = loader.build_state(config.clone(), log.boundaries, is_log_incomplete);
+    header.row_digest = loaded.state.log.get_head().row_digest;
     let snapshot_location = loaded.state.get_snapshot_location();
     let journal_snapshot =
         read_snapshot(&*disk, &files, snapshot_location, StoreFile::read_metadata).await?;
@@ -78,7 +84,12 @@ pub(crate) async fn open_engine(
     loaded.state.set_snapshot_file_bytes(snapshot_file_bytes);
     let is_snapshot_lost = snapshot_location.is_some() && journal_snapshot.is_none();
     if loaded.is_damaged || is_snapshot_lost {
-        tracing::warn!(is_log_incomplete, is_snapshot_lost, "the store's metadata is damaged");
+        tracing::warn!(
+            is_log_incomplete,
+            has_other_rows,
+            is_snapshot_lost,
+            "the store's metadata is damaged"
+        );
         // The flag is durable before the frame and the corrections erase the evidence.
         superblock.is_damaged = true;
         superblock.version_1_end = superblock.version_1_end.min(end.position);
@@ -139,6 +150,27 @@ pub(crate) async fn open_engine(
     Ok((engine, tasks, Recovery { outcome, sequence, journal_snapshot, journal_records }))
 }
 
+/// Returns whether `disk` has a store that its next opening converts. Changes none of its content.
+pub async fn has_earlier_format(disk: &dyn Disk) -> Result<bool, OpenError> {
+    let copies = read_superblocks(&StoreFile::open(disk, DATA_FILE_NAME)?).await?.1;
+    Ok(select_superblock(&copies).is_some_and(|stored| stored.format_version < DISK_FORMAT_VERSION))
+}
+
+/// Returns the page and the decoded content of each copy.
+async fn read_superblocks(
+    data: &StoreFile,
+) -> Result<(Vec<AlignedBuffer>, [Option<Superblock>; 2]), OpenError> {
+    let pages =
+        try_join_all(SUPERBLOCK_OFFSETS.map(|offset| data.read_metadata(offset, PAGE_BYTES)))
+            .await?;
+    let copies = [Superblock::decode(&pages[0])?, Superblock::decode(&pages[1])?];
+    Ok((pages, copies))
+}
+
+fn select_superblock(copies: &[Option<Superblock>]) -> Option<Superblock> {
+    copies.iter().flatten().max_by_key(|superblock| superblock.update_count).cloned()
+}
+
 /// Opens the files, and formats them if they hold no valid superblock. Otherwise also returns the
 /// length that the data file had.
 pub(super) async fn open_files(
@@ -149,13 +181,8 @@ pub(super) async fn open_files(
     let table = StoreFile::open(disk, TABLE_FILE_NAME)?;
     // A killed process leaves writes that are readable but not durable.
     try_join(data.sync(), table.sync()).await?;
-    let pages =
-        try_join_all(SUPERBLOCK_OFFSETS.map(|offset| data.read_metadata(offset, PAGE_BYTES)))
-            .await?;
-    let copies = [Superblock::decode(&pages[0])?, Superblock::decode(&pages[1])?];
-    let stored = copies.iter().flatten().max_by_key(|superblock| superblock.update_count).cloned();
-
-    let Some(mut superblock) = stored else {
+    let (pages, copies) = read_superblocks(&data).await?;
+    let Some(mut superblock) = select_superblock(&copies) else {
         // The device may return with its data intact, which formatting would destroy.
         if !data.unreadable_pages.borrow().is_empty() {
             return Err(OpenError::UnreadableSuperblock);

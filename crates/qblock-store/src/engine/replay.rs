@@ -38,7 +38,7 @@ pub(super) struct ReplayedLog {
     pub version_1_blocks: VecDeque<(LogSequence, BlockKey, SlotIndex)>,
     /// File offsets of the pages after the end that have an invalid sector.
     pub damaged_pages: Vec<u64>,
-    /// Number of `boundaries` up to the last frame that adds an entry or a proof.
+    /// Number of `boundaries` up to the last frame that adds an entry, a proof or a row digest.
     needed_count: usize,
 }
 
@@ -92,7 +92,10 @@ impl ReplayedLog {
             self.overlay.apply_entry(entry, encoded_bytes, end.position, sequence);
         }
         self.boundaries.push_back(frame.get_end());
-        if header.last_sequence > end.sequence || header.proven_sequence > self.proven_sequence {
+        if header.last_sequence > end.sequence
+            || header.proven_sequence > self.proven_sequence
+            || header.row_digest != end.row_digest
+        {
             self.needed_count = self.boundaries.len();
         }
         self.add_proof(header.proven_sequence);

@@ -10,9 +10,10 @@ use qblock_protocol::{
 };
 
 use super::open::open_files;
+use super::replay::replay_log;
 use crate::format::{
-    Checksums, Layout, MapSector, ROWS_PER_PAGE, ROWS_PER_SEGMENT, Row, RowHeader, RowIndex,
-    SlotIndex,
+    Checksums, FrameBuilder, FrameHeader, Layout, MapSector, ROWS_PER_PAGE, ROWS_PER_SEGMENT, Row,
+    RowDigest, RowHeader, RowIndex, SlotIndex,
 };
 use crate::{LogSequence, OpenError, StoreConfig};
 
@@ -63,7 +64,7 @@ pub async fn write_synthetic_copies(
     files.table.set_length(Layout::compute_table_bytes(row_count)).await?;
     let mut used_rows = vec![0; used_count.div_ceil(u64::BITS) as usize];
     let (pair_count, mut taken_counts) = ((slot_count - spare_count) / 2, [0; 2]);
-    let mut previous_write = None;
+    let (mut previous_write, mut row_digest) = (None, RowDigest::default());
     for segment_index in 0..row_count.div_ceil(ROWS_PER_SEGMENT) {
         let first_row = segment_index * ROWS_PER_SEGMENT;
         let rows = first_row..used_count.min(first_row + ROWS_PER_SEGMENT);
@@ -81,6 +82,8 @@ pub async fn write_synthetic_copies(
                 assert!(taken_counts[parity] <= pair_count, "taken_counts={taken_counts:?}");
                 let slot_index = spare_count + 2 * pair_index + parity as u32;
                 row = create_row(copy, copy_index, SlotIndex(slot_index));
+                row_digest ^=
+                    RowDigest::of_row(RowIndex(row_index), row.header.expect("the row is in use"));
                 used_rows[(row_index / u64::BITS) as usize] |= 1 << (row_index % u64::BITS);
             }
             let start = ((row_index - first_row) / ROWS_PER_PAGE) as usize * PAGE_BYTES;
@@ -100,6 +103,19 @@ pub async fn write_synthetic_copies(
     }
     try_join_all(previous_write).await?;
     files.table.sync().await?;
+    let log = replay_log(&files, &superblock).await?;
+    let (end, frame) = (log.get_end(), FrameBuilder::default());
+    let header = FrameHeader {
+        position: end.position,
+        last_sequence: end.sequence,
+        proven_sequence: end.sequence,
+        open_count: log.open_count + 1,
+        row_digest: Some(row_digest),
+    };
+    let start_bytes = end.position - superblock.log_tail.position;
+    let extents =
+        superblock.log_extents.locate_bytes(start_bytes..start_bytes + frame.count_stored_bytes());
+    files.data.write_durably(frame.finish(header, extents, files.salt), 0).await?;
     files.data.sync().await?;
     (superblock.slot_count, superblock.row_count) = (slot_count, row_count);
     superblock.is_sparse = true;

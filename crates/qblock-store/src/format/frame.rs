@@ -8,7 +8,7 @@ use qblock_protocol::PAGE_BYTES;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{LogBoundary, LogEntry, SECTOR_BYTES, SECTOR_DATA_BYTES, Stamp};
+use super::{LogBoundary, LogEntry, RowDigest, SECTOR_BYTES, SECTOR_DATA_BYTES, Stamp};
 use crate::LogSequence;
 
 pub(crate) const FRAME_HEADER_BYTES: usize = size_of::<StoredHeader>();
@@ -17,6 +17,10 @@ pub(crate) const PAGE_DATA_BYTES: usize = PAGE_BYTES / SECTOR_BYTES * SECTOR_DAT
 
 /// Most frames fit without a reallocation.
 const INITIAL_FRAME_BYTES: usize = 64 << 10;
+
+/// Set in the stored `body_bytes` if the body starts with a [`RowDigest`].
+const HAS_ROW_DIGEST: u32 = 1 << 31;
+const ROW_DIGEST_BYTES: usize = size_of::<RowDigest>();
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -38,25 +42,30 @@ pub(crate) struct FrameHeader {
     pub proven_sequence: LogSequence,
     /// Distinguishes this frame from those that an earlier recovery discarded.
     pub open_count: u32,
+    /// Of the rows after this frame's entries. Frames of formats 1 to 3 have none.
+    pub row_digest: Option<RowDigest>,
 }
 
 impl FrameHeader {
     /// Returns the header in a frame's first sector, and the length of the frame's body.
     pub fn decode(sector: &[u8], salt: u64) -> Option<(Self, usize)> {
-        let (stored, _) = StoredHeader::read_from_prefix(sector).ok()?;
+        let (stored, body) = StoredHeader::read_from_prefix(sector).ok()?;
+        let has_row_digest = stored.body_bytes.get() & HAS_ROW_DIGEST != 0;
         let header = Self {
             position: stored.position.get(),
             last_sequence: LogSequence(stored.last_sequence.get()),
             proven_sequence: LogSequence(stored.proven_sequence.get()),
             open_count: stored.open_count.get(),
+            row_digest: has_row_digest.then_some(RowDigest(*body.first_chunk()?)),
         };
-        (stored.salt == salt).then_some((header, stored.body_bytes.get() as usize))
+        (stored.salt == salt)
+            .then_some((header, (stored.body_bytes.get() & !HAS_ROW_DIGEST) as usize))
     }
 
     /// Returns the boundary at which the next frame starts.
     pub fn get_end(self, stored_bytes: u64) -> LogBoundary {
-        let Self { position, last_sequence: sequence, open_count, .. } = self;
-        LogBoundary { position: position + stored_bytes, sequence, open_count }
+        let Self { position, last_sequence: sequence, open_count, row_digest, .. } = self;
+        LogBoundary { position: position + stored_bytes, sequence, open_count, row_digest }
     }
 
     pub fn to_stamp(self) -> Stamp {
@@ -67,7 +76,7 @@ impl FrameHeader {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Frame<'a> {
     pub header: FrameHeader,
-    /// Concatenated entries.
+    /// The row digest, if the header has one, and the concatenated entries.
     pub body: &'a [u8],
     /// Length in the log, with trailers and padding.
     pub stored_bytes: usize,
@@ -85,7 +94,7 @@ impl<'a> Frame<'a> {
     /// Returns the entries with their encoded lengths, or `None` if the body is malformed.
     pub fn decode_entries(&self) -> Option<Vec<(LogEntry, usize)>> {
         let mut entries = Vec::new();
-        let mut input = self.body;
+        let mut input = self.body.get(self.header.row_digest.map_or(0, |_| ROW_DIGEST_BYTES)..)?;
         while !input.is_empty() {
             let (entry, rest) = postcard::take_from_bytes(input).ok()?;
             entries.push((entry, input.len() - rest.len()));
@@ -109,8 +118,8 @@ pub(crate) struct FrameBuilder {
 impl Default for FrameBuilder {
     fn default() -> Self {
         let mut sectors = Vec::with_capacity(INITIAL_FRAME_BYTES);
-        sectors.resize(FRAME_HEADER_BYTES, 0);
-        Self { sectors, body_bytes: 0 }
+        sectors.resize(FRAME_HEADER_BYTES + ROW_DIGEST_BYTES, 0);
+        Self { sectors, body_bytes: ROW_DIGEST_BYTES }
     }
 }
 
@@ -140,13 +149,15 @@ impl FrameBuilder {
     ) -> Vec<(u64, Bytes)> {
         let stored = StoredHeader {
             open_count: header.open_count.into(),
-            body_bytes: (self.body_bytes as u32).into(),
+            body_bytes: (self.body_bytes as u32 | HAS_ROW_DIGEST).into(),
             salt: salt.into(),
             position: header.position.into(),
             last_sequence: header.last_sequence.0.into(),
             proven_sequence: header.proven_sequence.0.into(),
         };
         self.sectors[..FRAME_HEADER_BYTES].copy_from_slice(stored.as_bytes());
+        let RowDigest(digest) = header.row_digest.expect("a new frame has a row digest");
+        self.sectors[FRAME_HEADER_BYTES..][..ROW_DIGEST_BYTES].copy_from_slice(&digest);
         self.sectors.resize(self.count_stored_bytes() as usize, 0);
         let mut sectors = BytesMut::from(Bytes::from(self.sectors));
         let stamp_extent = |extent: Range<u64>| {

@@ -131,7 +131,13 @@ mod tests {
 
     fn create_log(position: u64, open_count: u32) -> Vec<u8> {
         let (last_sequence, proven_sequence) = (LogSequence(1), LogSequence(0));
-        let header = FrameHeader { position, last_sequence, proven_sequence, open_count };
+        let header = FrameHeader {
+            position,
+            last_sequence,
+            proven_sequence,
+            open_count,
+            row_digest: Some(Default::default()),
+        };
         let mut frame = FrameBuilder::default();
         frame.append_entry(&LogEntry::AppendJournal {
             record_index: 0,

@@ -10,8 +10,8 @@ use qblock_protocol::{
 
 use super::{
     Checksums, DISK_FORMAT_VERSION, FrameBuilder, FrameHeader, FrameScanner, Layout, LogBoundary,
-    LogEntry, MapSector, PendingPayload, PendingVersion, Row, RowHeader, RowIndex, SlotIndex,
-    SnapshotLocation, Superblock, compute_crc,
+    LogEntry, MapSector, PendingPayload, PendingVersion, Row, RowDigest, RowHeader, RowIndex,
+    SlotIndex, SnapshotLocation, Superblock, compute_crc,
 };
 use crate::{LogSequence, OpenError};
 
@@ -67,7 +67,12 @@ fn create_superblock() -> Superblock {
         layout: Layout { snapshot_area_bytes: 64 << 10, log_bytes: 256 << 10 },
         slot_count: 4,
         row_count: 24,
-        log_tail: LogBoundary { position: 8192, sequence: LogSequence(5), open_count: 6 },
+        log_tail: LogBoundary {
+            position: 8192,
+            sequence: LogSequence(5),
+            open_count: 6,
+            row_digest: Some(RowDigest([9; 8])),
+        },
         durable_sequence: LogSequence(7),
         is_damaged: true,
         log_extents: [204_800..458_752, 196_608..204_800].into_iter().collect(),
@@ -159,6 +164,7 @@ fn encodes_frame_with_every_entry_as_in_golden_file() {
         last_sequence: LogSequence(15),
         proven_sequence: LogSequence(5),
         open_count: 6,
+        row_digest: Some(RowDigest::of_row(row_index, ROW_HEADER)),
     };
 
     let extent = 204_800..204_800 + frame.count_stored_bytes();

@@ -9,6 +9,7 @@ mod layout;
 mod log_entry;
 mod log_extents;
 mod row;
+mod row_digest;
 mod row_map;
 mod sector;
 mod superblock;
@@ -24,6 +25,7 @@ pub(crate) use layout::{DIRECTORY_BYTES, Layout, RowIndex, SlotIndex};
 pub(crate) use log_entry::{LogEntry, PendingPayload, PendingVersion, SnapshotLocation};
 pub(crate) use log_extents::{LogExtents, MAX_LOG_EXTENTS};
 pub(crate) use row::{ROWS_PER_PAGE, Row, RowHeader};
+pub(crate) use row_digest::RowDigest;
 pub(crate) use row_map::{MapSector, ROWS_PER_MAP_SECTOR, ROWS_PER_SEGMENT, SECTORS_PER_MAP_PAGE};
 use sector::{SECTOR_BYTES, SECTOR_DATA_BYTES, Stamp};
 pub(crate) use sector::{are_sectors_valid, create_empty_sectors};
@@ -31,7 +33,7 @@ pub(crate) use superblock::{LogBoundary, SUPERBLOCK_OFFSETS, Superblock};
 pub(crate) use version_1::{decode_version_1_frame, is_version_1_frame_damaged};
 
 /// Version of the superblock, log and record table formats.
-pub const DISK_FORMAT_VERSION: u32 = 3;
+pub const DISK_FORMAT_VERSION: u32 = 4;
 /// File that holds the superblock, the journal snapshots, the log and the slots.
 pub const DATA_FILE_NAME: &str = "store.data";
 /// File that holds the record table and the row map.

@@ -14,6 +14,7 @@ use crate::LogSequence;
 const ROWS_PER_SECTOR: usize = SECTOR_BYTES / size_of::<StoredRow>();
 pub(crate) const ROWS_PER_PAGE: u32 = (PAGE_BYTES / SECTOR_BYTES * ROWS_PER_SECTOR) as u32;
 
+const DIGESTED_BYTES: usize = std::mem::offset_of!(StoredRow, nonzero_pages);
 const USAGE_FREE: u8 = 1;
 const USAGE_ENTRY: u8 = 2;
 const USAGE_CACHED_COPY: u8 = 3;
@@ -70,30 +71,47 @@ struct StoredBallot {
     proposer: U64,
 }
 
+impl RowHeader {
+    /// Returns the stored row without its checksums, with `row_index` in place of its CRC.
+    pub(super) fn encode_for_digest(self, row_index: RowIndex) -> [u8; DIGESTED_BYTES] {
+        let stored = StoredRow { crc: row_index.0.into(), ..self.to_stored() };
+        *stored.as_bytes().first_chunk().expect("the checksums follow")
+    }
+
+    #[inline]
+    fn to_stored(self) -> StoredRow {
+        let Self { key, is_cached, state, slot_index } = self;
+        StoredRow {
+            usage: if is_cached { USAGE_CACHED_COPY } else { USAGE_ENTRY },
+            kind: state.record.kind as u8,
+            payload_status: state.payload_status as u8,
+            flags: u8::from(state.is_committed) * IS_COMMITTED
+                + u8::from(state.is_replicated) * IS_REPLICATED,
+            volume_id: key.volume_id.get().into(),
+            block_index: key.block_index.get().into(),
+            layer_id: key.layer_id.get().into(),
+            version_attach_epoch: state.record.version.attach_epoch.get().into(),
+            version_sequence: state.record.version.sequence.into(),
+            ballot: state.ballot.into(),
+            prepared: state.prepared.into(),
+            slot_index: slot_index.map_or(NO_SLOT, |slot_index| slot_index.0).into(),
+            ..StoredRow::new_zeroed()
+        }
+    }
+}
+
 impl Row {
     /// Writes the row into `page`, the table page that contains `row_index`.
     pub fn encode(&self, row_index: RowIndex, salt: u64, page: &mut [u8]) {
         let mut stored = StoredRow::new_zeroed();
         stored.sequence = self.sequence.0.into();
         stored.usage = USAGE_FREE;
-        if let Some(RowHeader { key, is_cached, state, slot_index }) = self.header {
+        if let Some(header) = self.header {
             stored = StoredRow {
-                usage: if is_cached { USAGE_CACHED_COPY } else { USAGE_ENTRY },
-                kind: state.record.kind as u8,
-                payload_status: state.payload_status as u8,
-                flags: u8::from(state.is_committed) * IS_COMMITTED
-                    + u8::from(state.is_replicated) * IS_REPLICATED,
-                volume_id: key.volume_id.get().into(),
-                block_index: key.block_index.get().into(),
-                layer_id: key.layer_id.get().into(),
-                version_attach_epoch: state.record.version.attach_epoch.get().into(),
-                version_sequence: state.record.version.sequence.into(),
-                ballot: state.ballot.into(),
-                prepared: state.prepared.into(),
-                slot_index: slot_index.map_or(NO_SLOT, |slot_index| slot_index.0).into(),
+                sequence: stored.sequence,
                 nonzero_pages: self.checksums.nonzero.to_bits().into(),
                 checksums: self.checksums.values.map(U32::new),
-                ..stored
+                ..header.to_stored()
             };
         }
         stored.crc = stored.compute_crc(row_index, salt).into();

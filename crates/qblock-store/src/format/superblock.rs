@@ -4,7 +4,7 @@ use qblock_disk::AlignedBuffer;
 use qblock_protocol::{ClusterId, PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 
-use super::{DISK_FORMAT_VERSION, Layout, LogExtents, compute_crc};
+use super::{DISK_FORMAT_VERSION, Layout, LogExtents, RowDigest, compute_crc};
 use crate::{LogSequence, OpenError};
 
 /// Offsets of the two identical copies in the data file.
@@ -24,6 +24,10 @@ pub(crate) struct LogBoundary {
     pub sequence: LogSequence,
     /// Open count of the last frame before `position`.
     pub open_count: u32,
+    /// Of the rows before `position`, if the last frame there has one. It follows the superblock's
+    /// other fields, where earlier formats have zeros.
+    #[serde(skip)]
+    pub row_digest: Option<RowDigest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +74,8 @@ impl Superblock {
         let mut page = AlignedBuffer::zeroed(PAGE_BYTES);
         page[..VERSION_OFFSET].copy_from_slice(MAGIC);
         page[VERSION_OFFSET..BODY_OFFSET].copy_from_slice(&self.format_version.to_le_bytes());
-        postcard::to_slice(self, &mut page[BODY_OFFSET..CRC_OFFSET]).expect("it fits in a sector");
+        postcard::to_slice(&(self, self.log_tail.row_digest), &mut page[BODY_OFFSET..CRC_OFFSET])
+            .expect("it fits in a sector");
         let crc = compute_crc(&page[..CRC_OFFSET]);
         page[CRC_OFFSET..][..4].copy_from_slice(&crc.to_le_bytes());
         page
@@ -88,7 +93,11 @@ impl Superblock {
         if !(1..=supported_version).contains(&stored_version) {
             return Err(OpenError::UnsupportedVersion { stored_version, supported_version });
         }
-        let superblock = postcard::from_bytes(&page[BODY_OFFSET..CRC_OFFSET]).ok();
-        Ok(superblock.map(|superblock| Self { format_version: stored_version, ..superblock }))
+        let fields = postcard::from_bytes::<(Self, _)>(&page[BODY_OFFSET..CRC_OFFSET]).ok();
+        Ok(fields.map(|(superblock, row_digest)| Self {
+            format_version: stored_version,
+            log_tail: LogBoundary { row_digest, ..superblock.log_tail },
+            ..superblock
+        }))
     }
 }

@@ -42,6 +42,7 @@ pub(crate) fn decode_version_1_frame(data: &[u8], position: u64, salt: u64) -> O
         last_sequence: LogSequence(stored.last_sequence.get()),
         proven_sequence: LogSequence(stored.proven_sequence.get()),
         open_count: stored.open_count.get(),
+        row_digest: None,
     };
     let end = size_of::<StoredHeader>() + body.len();
     (stored.salt == salt

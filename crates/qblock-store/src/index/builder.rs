@@ -14,8 +14,8 @@ use super::demotion_queue::QueueItem;
 use super::row_buffer::{LayerTable, LoadedRow, RowBuffer};
 use super::stripe_map::{StripeKey, StripeMap, to_stripe_layer_key};
 use super::totals::Contribution;
-use super::{Entry, Index};
-use crate::format::{RowHeader, RowIndex};
+use super::{CopyKey, Entry, Index};
+use crate::format::{RowDigest, RowHeader, RowIndex};
 
 /// Groups share the buffers of entries, and volumes those of cached copies, modulo these counts. One
 /// buffer for each would leave thousands of them half empty.
@@ -40,7 +40,13 @@ impl IndexBuilder {
         }
     }
 
+    /// Returns the digest of the rows that were added so far.
+    pub fn row_digest(&self) -> RowDigest {
+        self.index.row_digest
+    }
+
     pub fn add_row(&mut self, row_index: RowIndex, header: RowHeader) {
+        self.index.row_digest ^= RowDigest::of_row(row_index, header);
         let RowHeader { key, is_cached, state, slot_index } = header;
         let rows = if is_cached {
             &mut self.cached_rows[key.volume_id.get() as usize % CACHED_BUFFER_COUNT]
@@ -86,6 +92,9 @@ impl IndexBuilder {
         index.stripes = (stripes.into_iter())
             .map(|(volume_id, stripe_indexes)| (volume_id, stripe_indexes.into_iter().collect()))
             .collect();
+        if !duplicates.is_empty() {
+            index.row_digest = index.compute_row_digest();
+        }
         (index, duplicates)
     }
 }
@@ -105,6 +114,22 @@ fn build_stripe_maps<K: Ord>(
 }
 
 impl Index {
+    fn compute_row_digest(&self) -> RowDigest {
+        let entry_maps = self.groups.values().map(|map| (map, false));
+        let mut digest = RowDigest::default();
+        for (map, is_cached) in entry_maps.chain(self.cached_copies.values().map(|map| (map, true)))
+        {
+            for (key, packed) in map.iter_entries(..) {
+                let entry = self.packer.unpack_entry(packed);
+                digest ^= RowDigest::of_row(
+                    entry.row_index,
+                    CopyKey { key, is_cached }.to_row_header(&entry),
+                );
+            }
+        }
+        digest
+    }
+
     /// Moves the rows that repeat a key to `duplicates`.
     fn sort_rows(&mut self, rows: &mut Vec<LoadedRow>, duplicates: &mut Vec<Entry>) {
         rows.sort_unstable_by_key(LoadedRow::get_sort_key);

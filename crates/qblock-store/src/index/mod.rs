@@ -18,7 +18,7 @@ use qblock_protocol::{BlockKey, BlockState, GroupId, StripeIndex, VolumeId};
 use rustc_hash::FxHashMap;
 
 use crate::EntryCounts;
-use crate::format::RowIndex;
+use crate::format::{RowDigest, RowHeader, RowIndex};
 pub(crate) use builder::IndexBuilder;
 use demotion_queue::{DemotionQueue, QueueItem};
 pub(crate) use entry::Entry;
@@ -42,6 +42,11 @@ impl CopyKey {
     pub fn for_cached_copy(key: BlockKey) -> Self {
         Self { key, is_cached: true }
     }
+
+    pub fn to_row_header(self, entry: &Entry) -> RowHeader {
+        let Self { key, is_cached } = self;
+        RowHeader { key, is_cached, state: entry.base, slot_index: entry.slot_index }
+    }
 }
 
 #[derive(Default)]
@@ -63,11 +68,16 @@ pub(crate) struct Index {
     first_counted_keys: BTreeMap<GroupId, StripeLayerKey>,
     demotion_queue: DemotionQueue,
     totals: Totals,
+    row_digest: RowDigest,
 }
 
 impl Index {
     pub fn totals(&self) -> &Totals {
         &self.totals
+    }
+
+    pub fn row_digest(&self) -> RowDigest {
+        self.row_digest
     }
 
     pub fn get_copy(&self, CopyKey { key, is_cached }: CopyKey) -> Option<Entry> {
@@ -90,6 +100,13 @@ impl Index {
     /// Replaces `old`, the present value of `copy_key`, by `new` under a new generation.
     pub fn replace_copy(&mut self, copy_key: CopyKey, old: Option<&Entry>, new: Option<&Entry>) {
         self.store_copy(copy_key, old, new);
+        let [old_row, new_row] = [old, new]
+            .map(|entry| entry.map(|entry| (entry.row_index, copy_key.to_row_header(entry))));
+        if old_row != new_row {
+            for (row_index, header) in old_row.into_iter().chain(new_row) {
+                self.row_digest ^= RowDigest::of_row(row_index, header);
+            }
+        }
         if copy_key.is_cached {
             self.totals.cached_slots += u32::from(new.is_some());
             self.totals.cached_slots -= u32::from(old.is_some());

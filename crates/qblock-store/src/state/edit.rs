@@ -8,9 +8,7 @@ use smallvec::SmallVec;
 
 use super::State;
 use super::drop::DropReason;
-use crate::format::{
-    Checksums, LogEntry, PendingPayload, PendingVersion, RowHeader, RowIndex, SlotIndex,
-};
+use crate::format::{Checksums, LogEntry, PendingPayload, PendingVersion, RowIndex, SlotIndex};
 use crate::index::{CopyKey, Entry};
 use crate::{Reservation, WriteError};
 
@@ -154,8 +152,7 @@ impl State {
 
     /// Logs the header of `entry`'s row, and `checksums` as a change to its checksums.
     pub fn log_row(&mut self, copy_key: CopyKey, entry: &Entry, checksums: Checksums) {
-        let CopyKey { key, is_cached } = copy_key;
-        let header = RowHeader { key, is_cached, state: entry.base, slot_index: entry.slot_index };
+        let header = copy_key.to_row_header(entry);
         self.log.append(LogEntry::PutRow { row_index: entry.row_index, header, checksums });
     }
 

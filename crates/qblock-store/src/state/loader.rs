@@ -13,7 +13,7 @@ use super::cache::{PayloadCache, create_table_cache};
 use super::{Allocator, Log, Overlay, Slots, Space, State};
 use crate::format::{
     LogBoundary, LogEntry, MapSector, PendingPayload, PendingVersion, ROWS_PER_MAP_SECTOR,
-    ROWS_PER_PAGE, Row, RowHeader, RowIndex, SECTORS_PER_MAP_PAGE, Superblock,
+    ROWS_PER_PAGE, Row, RowDigest, RowHeader, RowIndex, SECTORS_PER_MAP_PAGE, Superblock,
 };
 use crate::index::{CopyKey, Entry, IndexBuilder};
 use crate::{LogSequence, StoreConfig, StoreCounters};
@@ -83,6 +83,17 @@ impl StateLoader {
         position < self.superblock.checkpoint_position
     }
 
+    /// Returns the digest of the loaded table with the log's rows applied.
+    pub fn compute_row_digest(&self) -> RowDigest {
+        let mut digest = self.builder.row_digest();
+        for (&row_index, dirty) in &self.overlay.rows {
+            if let Some(header) = dirty.row.header {
+                digest ^= RowDigest::of_row(row_index, header);
+            }
+        }
+        digest
+    }
+
     /// Returns the rows to load after the map: those of each sector that may have one in use.
     pub fn list_row_ranges(&self) -> Vec<Range<u32>> {
         let row_count = self.superblock.row_count;
@@ -127,7 +138,7 @@ impl StateLoader {
     pub fn build_state(
         mut self,
         config: StoreConfig,
-        boundaries: VecDeque<LogBoundary>,
+        mut boundaries: VecDeque<LogBoundary>,
         is_log_incomplete: bool,
     ) -> LoadedState {
         let is_table_stale = self.is_table_stale();
@@ -161,6 +172,8 @@ impl StateLoader {
             self.overlay.slots.remove(row_index);
         }
 
+        boundaries.back_mut().expect("the tail is a boundary").row_digest =
+            Some(index.row_digest());
         let is_map_damaged = self.map_sectors.iter().any(Option::is_none);
         let dirty_segments = ((0..).zip(self.map_sectors))
             .filter(|(index, sector)| {

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::overlay::Overlay;
 use crate::format::{
     FRAME_HEADER_BYTES, FrameBuilder, FrameHeader, LogBoundary, LogEntry, LogExtents,
-    PAGE_DATA_BYTES, SlotIndex, Superblock,
+    PAGE_DATA_BYTES, RowDigest, SlotIndex, Superblock,
 };
 use crate::{LogSequence, StoreFailed, WriteError};
 
@@ -301,8 +301,8 @@ impl Log {
         sequence > self.proof.submitted
     }
 
-    /// Closes the open frame if it should be written now.
-    pub fn seal_frame(&mut self, now: Instant) -> Option<SealedFrame> {
+    /// Closes the open frame if it should be written now. `row_digest` covers all entries so far.
+    pub fn seal_frame(&mut self, now: Instant, row_digest: RowDigest) -> Option<SealedFrame> {
         let is_due = self.durability.requested > self.durability.submitted
             || self.open_frame.body_bytes() + self.open_attachments.block_bytes
                 >= MAX_LAZY_FRAME_BYTES
@@ -324,7 +324,13 @@ impl Log {
         }
         let LogBoundary { position, open_count, .. } = self.get_head();
         let (last_sequence, proven_sequence) = (self.last_sequence, self.durability.completed);
-        let header = FrameHeader { position, last_sequence, proven_sequence, open_count };
+        let header = FrameHeader {
+            position,
+            last_sequence,
+            proven_sequence,
+            open_count,
+            row_digest: Some(row_digest),
+        };
         let frame = mem::take(&mut self.open_frame);
         let extents = self.encode_frame(header, frame);
         self.boundaries.push_back(header.get_end(stored_bytes));
@@ -408,8 +414,11 @@ mod tests {
 
         let extents = log.remove_free_space(u64::MAX, area.end).unwrap();
 
-        assert!(log.seal_frame(Instant::now()).is_none());
+        assert!(log.seal_frame(Instant::now(), Default::default()).is_none());
         log.set_extents(extents);
-        assert_eq!(log.seal_frame(Instant::now()).unwrap().extents[0].0, area.start);
+        assert_eq!(
+            log.seal_frame(Instant::now(), Default::default()).unwrap().extents[0].0,
+            area.start
+        );
     }
 }

@@ -22,6 +22,8 @@ mod torn_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tokio::time::Instant;
+
 use crate::format::Layout;
 use crate::index::Index;
 use crate::{StoreConfig, StoreCounters};
@@ -67,6 +69,10 @@ pub(crate) struct State {
 }
 
 impl State {
+    pub fn seal_frame(&mut self, now: Instant) -> Option<SealedFrame> {
+        self.log.seal_frame(now, self.index.row_digest())
+    }
+
     pub fn get_counters(&self) -> StoreCounters {
         let mut counters = self.counters;
         counters.drops.abandoned = self.space.totals.abandoned_count.get();

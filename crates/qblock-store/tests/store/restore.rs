@@ -30,7 +30,7 @@ async fn copy_file_end(disk: &MemoryDisk, name: &str, start_bytes: u64, snapshot
     file.sync().await.unwrap();
 }
 
-/// Copies `name` in ascending order of offsets, from a random series of `snapshots`.
+/// Copies consecutive parts of `name` from random `snapshots`. The log is copied in order of time.
 async fn copy_changing_file(
     disk: &MemoryDisk,
     name: &str,
@@ -46,7 +46,8 @@ async fn copy_changing_file(
         }
         start_bytes =
             rng.random_range(start_bytes..length_bytes).next_multiple_of(PAGE_BYTES as u64);
-        index = rng.random_range(index..snapshots.len());
+        let min_index = if name == TABLE_FILE_NAME { 0 } else { index };
+        index = rng.random_range(min_index..snapshots.len());
     }
 }
 
@@ -114,6 +115,35 @@ fn reports_damage_and_returns_no_zeros_if_table_is_older_than_log() {
         let (store, recovery) = open_store(&disk, create_config(64)).await;
 
         assert_eq!(read_block(&store, key, 2).await, None);
+        assert_eq!(recovery.outcome, RecoveryOutcome::Damaged);
+    });
+}
+
+#[test]
+fn reports_damage_if_only_later_pages_of_table_are_older_than_log() {
+    run_test(async {
+        let (store, disk) = create_store(64).await;
+        let write_blocks = async |sequence| {
+            for block_index in 0..30 {
+                let key = create_key(block_index);
+                let patch = create_patch(key, sequence - 1, PageMask::from_index(0), sequence);
+                write_content(&store, key, sequence, Some(patch)).await.unwrap();
+            }
+            wrap_log(&store).await;
+        };
+        for block_index in 0..30 {
+            write_block(&store, create_key(block_index), 1).await.unwrap();
+        }
+        write_blocks(2).await;
+        let snapshot = disk.take_snapshot();
+        write_blocks(3).await;
+        drop(store);
+        disk.crash();
+        // The first page has the current checkpoint, and the old rows have the current slots.
+        copy_file_end(&disk, TABLE_FILE_NAME, PAGE_BYTES as u64, &snapshot).await;
+
+        let (_, recovery) = open_store(&disk, create_config(64)).await;
+
         assert_eq!(recovery.outcome, RecoveryOutcome::Damaged);
     });
 }
