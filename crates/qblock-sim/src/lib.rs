@@ -26,7 +26,8 @@ mod runtime;
 mod schedule;
 
 pub use cluster::{
-    Cluster, ClusterOptions, PageFormat, Report, RequestError, RollbackKind, RunningNode,
+    Cluster, ClusterOptions, ControllerLog, PageFormat, Report, RequestError, RollbackKind,
+    RunningNode,
 };
 pub use network::{Message, NetworkConditions, RuleAction, RuleId, SimulatedNetwork};
 pub use runtime::{Failure, run_on_virtual_clock, wait_until};

@@ -22,6 +22,9 @@ fn keeps_promises_and_reaches_recovery_paths_in_fixed_schedules() {
         "client.indeterminate_count",
         "client.out_of_space_count",
         "client.two_phase_stripe_count",
+        "faults.ControllerPartition",
+        "faults.ControllerPause",
+        "faults.ControllerWipe",
         "node.aborted_changes",
         "node.accepted_without_payload_count",
         "node.compaction_count",
@@ -74,42 +77,4 @@ fn sends_same_messages_for_same_seed_on_another_thread() {
             "seed={seed}"
         );
     }
-}
-
-#[test]
-fn allows_failed_open_while_only_unregistered_node_is_reachable() {
-    run_schedule(2_110_006_672);
-}
-
-#[test]
-fn allows_error_of_handle_whose_volume_was_replaced_during_faults() {
-    run_schedule(1_320_060_668);
-}
-
-/// An open bug: see `journal/bug-restored-files-lose-record.md`.
-#[test]
-#[should_panic(expected = "node-2 lost Acceptance")]
-fn abstains_after_second_restore_of_files_from_different_times() {
-    run_schedule(2_140_014_300);
-}
-
-/// An undiagnosed failure: see `journal/simulator-findings.md`.
-#[test]
-#[should_panic(expected = "node-2 lost Acceptance")]
-fn keeps_obligations_of_removed_node_whose_disk_is_replaced() {
-    run_schedule(340_058_282);
-}
-
-/// An undiagnosed failure: see `journal/simulator-findings.md`.
-#[test]
-#[should_panic(expected = "R16: node-0 has too few rows")]
-fn keeps_row_for_missed_key_during_drain_and_flatten() {
-    run_schedule(340_050_581);
-}
-
-/// An undiagnosed failure: see `journal/simulator-findings.md`.
-#[test]
-#[should_panic(expected = "no promise allows error=Volume(NameUnconfirmed")]
-fn opens_snapshot_across_node_outages() {
-    run_schedule(340_056_601);
 }

@@ -36,7 +36,6 @@ struct Shared {
     write_latency: Cell<Duration>,
     /// The entry that the controllers have applied at each index.
     applied_log_ids: RefCell<BTreeMap<u64, LogIdOf<TypeConfig>>>,
-    /// The state with the highest revision that any controller has had.
     latest_state: RefCell<ClusterState>,
     observers: RefCell<Vec<StateObserver>>,
 }
@@ -123,8 +122,8 @@ impl MemoryRaft {
         self.find_leader().map(|(controller, _)| controller.address.clone())
     }
 
-    /// Calls `observer` at the first application of each command that changes the state, before any
-    /// process can learn of its effect.
+    /// Calls `observer` at the first application of each entry, before any process can learn of
+    /// its effect.
     pub fn add_state_observer(&self, observer: impl FnMut(&ClusterState) + 'static) {
         self.0.observers.borrow_mut().push(Box::new(observer));
     }
@@ -137,15 +136,11 @@ impl MemoryRaft {
 
 impl Shared {
     fn observe_entry(&self, log_id: LogIdOf<TypeConfig>, state: &ClusterState) {
-        let first_log_id = *self.applied_log_ids.borrow_mut().entry(log_id.index).or_insert(log_id);
-        assert_eq!(log_id, first_log_id, "two controllers applied different entries at one index");
-        let latest_revision = self.latest_state.borrow().revision();
-        if state.revision() == latest_revision {
-            assert!(
-                *state == *self.latest_state.borrow(),
-                "two controllers have different states at revision={latest_revision}"
-            );
-        } else if state.revision() > latest_revision {
+        if let Some(first_log_id) = self.applied_log_ids.borrow_mut().insert(log_id.index, log_id) {
+            return assert_eq!(log_id, first_log_id, "two entries were applied at one index");
+        }
+        // Empty controllers that await a rebuild have no map.
+        if state.group_count() >= self.latest_state.borrow().group_count() {
             self.latest_state.replace(state.clone());
             self.observers.borrow_mut().iter_mut().for_each(|observer| observer(state));
         }

@@ -6,6 +6,7 @@ use qblock_client::admin::{Admin, AdminError, Status};
 use qblock_client::{Client, ClientConfig};
 use qblock_protocol::Role;
 use qblock_quorum::{Cluster as ClusterView, ClusterConfig};
+use qblock_rpc::Network;
 
 use super::{ADMIN_NAME, Cluster};
 use crate::network::Endpoint;
@@ -43,6 +44,11 @@ impl Cluster {
     /// Returns an administrator with an empty state, in the scenario's own process.
     pub fn connect_admin(&self) -> Admin {
         Admin::new(self.create_view(Role::Admin, ADMIN_NAME, "rack-0"))
+    }
+
+    pub(super) fn create_admin_view(&self) -> (Rc<ClusterView>, Rc<dyn Network>) {
+        let network = Rc::new(Endpoint::new(&self.network, Role::Admin, ADMIN_NAME));
+        (self.create_view(Role::Admin, ADMIN_NAME, "rack-0"), network)
     }
 
     fn create_view(&self, role: Role, name: &str, rack: &str) -> Rc<ClusterView> {

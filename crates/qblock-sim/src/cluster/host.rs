@@ -177,9 +177,7 @@ impl Cluster {
             move || cluster.check_node_step(&host)
         });
         match host.role {
-            Role::Controller => {
-                process.spawn(self.controller_log.clone().serve(network.clone(), listen()))
-            }
+            Role::Controller => process.spawn(self.controller_log.serve(network.clone(), listen())),
             Role::Node => process.spawn(cluster.run_node(host.clone(), listen(), network)),
             Role::Gateway | Role::Admin | Role::Monitor | Role::Token => {
                 process.spawn(cluster.run_gateway(host.clone(), network))

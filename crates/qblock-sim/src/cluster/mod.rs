@@ -2,6 +2,7 @@
 
 mod admin;
 mod client;
+mod controllers;
 mod disk_faults;
 mod gateway;
 mod host;
@@ -15,13 +16,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_controller::{MemoryLog, ServiceConfig};
+use qblock_controller::ServiceConfig;
 use qblock_protocol::{BlockKey, ClusterState, GroupId, Revision, Role};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+pub use self::controllers::ControllerLog;
 pub use self::gateway::RequestError;
 use self::host::Host;
 pub use self::node::RunningNode;
@@ -60,7 +62,7 @@ pub struct Cluster {
     options: ClusterOptions,
     rng: RefCell<SmallRng>,
     network: Rc<SimulatedNetwork>,
-    controller_log: MemoryLog,
+    controller_log: ControllerLog,
     hosts: RefCell<Vec<Rc<Host>>>,
     counters: RefCell<BTreeMap<String, u64>>,
     /// Each unfinished operator command holds a clone.
@@ -123,7 +125,7 @@ impl Cluster {
         };
         let cluster = Rc::new(Self {
             network: SimulatedNetwork::start(rng.random()),
-            controller_log: MemoryLog::new(service_config, options.list_controller_addresses()),
+            controller_log: ControllerLog::new(&options, service_config),
             rng: RefCell::new(rng),
             options,
             hosts: RefCell::default(),
@@ -184,7 +186,7 @@ impl Cluster {
         &self.network
     }
 
-    pub fn controller_log(&self) -> &MemoryLog {
+    pub fn controller_log(&self) -> &ControllerLog {
         &self.controller_log
     }
 

@@ -19,6 +19,8 @@ pub struct ClusterOptions {
     pub group_count: u32,
     pub gateway_count: usize,
     pub controller_count: usize,
+    /// Whether each controller runs Raft on its own log. Otherwise they share one state.
+    pub uses_raft: bool,
     /// Time after which the controllers count a node as down, or let a gateway be replaced.
     pub silence_timeout: Duration,
     /// Time for which a gateway retries a request.
@@ -52,6 +54,7 @@ impl Default for ClusterOptions {
             group_count: 1,
             gateway_count: 2,
             controller_count: 3,
+            uses_raft: false,
             silence_timeout: Duration::from_secs(3),
             request_timeout: Duration::from_secs(60),
             max_window_bytes: usize::MAX,

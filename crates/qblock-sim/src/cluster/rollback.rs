@@ -156,7 +156,8 @@ impl Cluster {
     /// Returns the positions of `member` that the process of `host` holds.
     fn list_witnesses(&self, host: &Host, member: Member) -> Vec<Witness> {
         if host.role == Role::Controller {
-            return self.controller_log.list_witnesses(&format_address(&host.name), member);
+            let super::ControllerLog::Model(log) = &self.controller_log else { return Vec::new() };
+            return log.list_witnesses(&format_address(&host.name), member);
         }
         let node_view = host.node.borrow().upgrade().map(|node| node.cluster().clone());
         let view = node_view.or_else(|| Some(host.gateway.borrow().upgrade()?.view.clone()));

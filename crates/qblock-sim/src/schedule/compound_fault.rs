@@ -39,6 +39,7 @@ const INTERRUPTIONS: &[FaultKind] = &[
     FaultKind::GatewayCrash,
     FaultKind::Takeover,
     FaultKind::ControllerOutage,
+    FaultKind::LeaderChange,
     FaultKind::Snapshot,
 ];
 

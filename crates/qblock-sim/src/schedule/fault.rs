@@ -123,12 +123,10 @@ impl Driver {
                 names.retain(|_| self.draw_bool(0.8));
                 self.stop_processes(&names, self.draw_bool(0.3)).await;
             }
-            FaultKind::LeaderChange => {
-                cluster
-                    .controller_log()
-                    .set_commit_delay(self.draw_duration(Duration::from_millis(50)));
-                cluster.controller_log().rotate_leader();
-            }
+            FaultKind::LeaderChange
+            | FaultKind::ControllerPause
+            | FaultKind::ControllerPartition
+            | FaultKind::ControllerWipe => self.inject_controller_fault(kind).await,
             FaultKind::NodeAddition => {
                 if cluster.list_node_names().len() < MAX_NODE_COUNT {
                     cluster.add_node(self.pick_item(&self.schedule.options.node_slot_counts));

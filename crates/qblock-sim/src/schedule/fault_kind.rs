@@ -44,6 +44,11 @@ pub enum FaultKind {
     Takeover,
     ControllerOutage,
     LeaderChange,
+    ControllerPause,
+    /// One controller, usually the leader, is cut off from other controllers but not from clients.
+    ControllerPartition,
+    /// One controller returns with an empty disk.
+    ControllerWipe,
     Snapshot,
     SnapshotDeletion,
     Revert,
@@ -62,6 +67,10 @@ impl FaultKind {
     /// Returns whether only the seeds from `FIRST_EXTENDED_SEED` on draw this kind.
     pub(super) fn is_extended(self) -> bool {
         matches!(self, Self::InconsistentRestore | Self::TransientReadErrors)
+    }
+
+    pub(super) fn needs_raft(self) -> bool {
+        matches!(self, Self::ControllerPause | Self::ControllerPartition | Self::ControllerWipe)
     }
 
     /// Returns whether requests must keep succeeding, provided that only one node has faults.

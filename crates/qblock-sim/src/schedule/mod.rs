@@ -3,6 +3,7 @@
 mod availability;
 mod catalog;
 mod compound_fault;
+mod controller_faults;
 mod damaged_write;
 mod errors;
 mod fault;
@@ -90,6 +91,7 @@ impl Schedule {
             client_config: generate_client_config(rng),
             max_window_bytes: pick_item(rng, &[1, 100 << 10, usize::MAX, usize::MAX]),
             configure_node,
+            uses_raft: rng.random_bool(0.4),
             page_format: if is_extended { PageFormat::TrailingCrc } else { PageFormat::Plain },
             are_witnesses_reachable: is_always_available,
             skips_witness_wait: rng.random_bool(0.7),
@@ -100,6 +102,7 @@ impl Schedule {
         let kinds = FaultKind::value_variants()
             .iter()
             .filter(|kind| is_extended || !kind.is_extended())
+            .filter(|kind| options.uses_raft || !kind.needs_raft())
             .filter(|kind| !is_always_available || kind.is_tolerated());
         let kind_count = pick_item(rng, &[1, 2, 3, 4, 6, 10, 30]);
         let mut kinds = Vec::from_iter(
@@ -118,6 +121,12 @@ impl Schedule {
             kinds.push(pick_item(
                 rng,
                 &[FaultKind::InconsistentRestore, FaultKind::TransientReadErrors],
+            ));
+        }
+        if options.uses_raft && !is_always_available && rng.random_bool(0.5) {
+            kinds.push(pick_item(
+                rng,
+                &[FaultKind::ControllerPartition, FaultKind::ControllerPause],
             ));
         }
         let round_count = pick_item(rng, &[1, 1, 1, 2]);
@@ -150,6 +159,7 @@ impl Schedule {
                 name_count: Cell::new(0),
                 requests: RefCell::default(),
                 disk_replacement_count: Cell::new(0),
+                has_wiped_controller: Cell::new(false),
             });
             driver.run_schedule().await;
         })
@@ -200,6 +210,7 @@ struct Driver {
     requests: RefCell<JoinSet<()>>,
     /// Number of wipes and rollbacks so far.
     disk_replacement_count: Cell<u32>,
+    has_wiped_controller: Cell<bool>,
     error_checker: Rc<ErrorChecker>,
 }
 
