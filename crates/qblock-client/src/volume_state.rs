@@ -15,7 +15,7 @@ use crate::context::ClientContext;
 use crate::pending_set::PendingSet;
 use crate::request_stamp::WriterHistory;
 use crate::shared_call::SharedCall;
-use crate::write::{UnacknowledgedBlocks, WriteQueue, WriteRequest};
+use crate::write::{WriteQueue, WriteRequest};
 
 pub(crate) struct VolumeState {
     pub context: Rc<ClientContext>,
@@ -39,7 +39,6 @@ pub(crate) struct VolumeState {
     pub queue: RefCell<WriteQueue<WriteRequest>>,
     /// Writes and discards that have no result yet.
     pub pending_requests: PendingSet,
-    pub unacknowledged_blocks: UnacknowledgedBlocks,
     /// Acknowledged writes that the third member has yet to answer.
     pub pending_replicas: PendingSet,
     /// The highest ballot of each indeterminate write that is not yet resolved (R5).
@@ -65,7 +64,6 @@ impl VolumeState {
             admission: VolumeAdmission::default(),
             queue: RefCell::new(WriteQueue::new()),
             pending_requests: PendingSet::default(),
-            unacknowledged_blocks: UnacknowledgedBlocks::default(),
             pending_replicas: PendingSet::default(),
             unresolved_writes: RefCell::default(),
             counters: RefCell::default(),

@@ -1,7 +1,9 @@
 //! The reader's decisions for given replies (R4, R5).
 
 use qblock_protocol::message::block::BlockReport;
-use qblock_protocol::proposer::{ReadStep, decide_read_step, find_committed_successor};
+use qblock_protocol::proposer::{
+    ReadDecision, ReadStep, decide_read_step, find_committed_successor,
+};
 use qblock_protocol::{AttachEpoch, BlockState, LayerId, Record, RecordKind, Version, VolumeEntry};
 
 fn create_volume(attach_epoch: u32, unclean_epoch: Option<u32>) -> VolumeEntry {
@@ -25,8 +27,12 @@ fn create_committed(attach_epoch: u32, sequence: u64) -> BlockState {
     BlockState { is_committed: true, ..create_pending(attach_epoch, sequence) }
 }
 
-/// Each reply is an absence floor and the member's entry in layer 0.
 fn decide_step(volume: &VolumeEntry, replies: &[(u32, Option<BlockState>)]) -> ReadStep {
+    decide_read(volume, replies).step
+}
+
+/// Each reply is an absence floor and the member's entry in layer 0.
+fn decide_read(volume: &VolumeEntry, replies: &[(u32, Option<BlockState>)]) -> ReadDecision {
     let reports: Vec<_> = (replies.iter())
         .map(|(_, state)| BlockReport {
             layers: state.iter().map(|&state| (LayerId::ZERO, state)).collect(),
@@ -38,18 +44,43 @@ fn decide_step(volume: &VolumeEntry, replies: &[(u32, Option<BlockState>)]) -> R
 }
 
 #[test]
-fn returns_highest_record_with_two_holders_or_a_commit_mark() {
+fn returns_highest_record_with_three_holders_or_a_commit_mark() {
     let volume = create_volume(1, None);
     let (pending, committed) = (create_pending(1, 2), create_committed(1, 2));
 
     assert_eq!(
-        decide_step(&volume, &[(0, Some(pending)); 2]),
+        decide_step(&volume, &[(0, Some(pending)); 3]),
         ReadStep::Return(LayerId::ZERO, pending)
     );
     assert_eq!(
         decide_step(&volume, &[(0, Some(create_committed(1, 1))), (0, Some(committed))]),
         ReadStep::Return(LayerId::ZERO, committed)
     );
+}
+
+#[test]
+fn certifies_unmarked_record_of_two_members() {
+    let (volume, pending) = (create_volume(1, None), create_pending(1, 2));
+    let replies = [(0, Some(pending)), (0, Some(pending)), (0, Some(create_committed(1, 1)))];
+
+    for reply_count in [2, 3] {
+        let step = decide_step(&volume, &replies[..reply_count]);
+        assert_eq!(step, ReadStep::Certify(LayerId::ZERO, pending), "reply_count={reply_count}");
+    }
+}
+
+#[test]
+fn certifies_absence_only_if_two_unmarked_votes_exclude_write() {
+    let (clean, unclean) = (create_volume(2, None), create_volume(2, Some(1)));
+    let get_mask = |volume, replies: &[_]| decide_read(volume, replies).absence_voter_mask;
+    let absent = BlockState { record: Record::ABSENT, ..create_pending(2, 1) };
+    let dead_write = (0, Some(create_pending(1, 1)));
+
+    assert_eq!(get_mask(&clean, &[(0, None); 2]), 0);
+    assert_eq!(get_mask(&unclean, &[(0, None); 3]), 0);
+    assert_eq!(get_mask(&unclean, &[(2, None); 2]), 0b11);
+    assert_eq!(get_mask(&unclean, &[(0, Some(absent)), dead_write, (0, Some(absent))]), 0b101);
+    assert_eq!(get_mask(&unclean, &[(0, Some(BlockState { is_committed: true, ..absent })); 2]), 0);
 }
 
 #[test]

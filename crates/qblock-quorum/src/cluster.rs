@@ -20,6 +20,7 @@ use crate::commit::CommitQueue;
 use crate::controller_pool::ControllerPool;
 use crate::node_pool::NodePool;
 use crate::outage::Outages;
+use crate::position_queue::PositionQueues;
 use crate::proofs::Proofs;
 use crate::relay::Relay;
 use crate::slow_history::SlowHistory;
@@ -78,6 +79,7 @@ pub struct Cluster {
     pub(crate) nodes: RefCell<NodePool>,
     pub(crate) controllers: RefCell<ControllerPool>,
     pub(crate) commits: RefCell<CommitQueue>,
+    pub(crate) position_queues: RefCell<PositionQueues>,
     /// Moving average of the time until a majority has answered a read.
     pub(crate) read_latency: Cell<Duration>,
     /// The running requests for a group's entry.
@@ -106,6 +108,7 @@ impl Cluster {
             nodes: RefCell::default(),
             controllers: RefCell::new(ControllerPool::new(&config.controller_addresses)),
             commits: RefCell::default(),
+            position_queues: RefCell::default(),
             read_latency: Cell::default(),
             group_refreshes: RefCell::default(),
             outages: Outages::default(),

@@ -8,13 +8,17 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 
-use qblock_protocol::message::block::{BlockError, VoteError, VoteHeader, VoteRequest};
-use qblock_protocol::{BlockKey, Member, QUORUM_SIZE, REPLICA_COUNT};
+use qblock_protocol::message::block::{BlockError, Vote, VoteError, VoteHeader, VoteRequest};
+use qblock_protocol::{BlockKey, Member, QUORUM_SIZE, REPLICA_COUNT, guard};
 use qblock_rpc::CallId;
 use smallvec::SmallVec;
 use tokio::task::{AbortHandle, spawn_local};
+use tokio::time::{Instant, timeout_at};
 
-use crate::{CallError, Cluster, NodeConnection, QuorumError};
+use crate::position_queue::is_same_boot;
+use crate::{
+    CallError, Certificate, Cluster, NodeConnection, QuorumError, VoterPosition, WitnessPolicy,
+};
 
 type MemberResult<T> = (Member, Result<T, CallError>);
 
@@ -57,6 +61,8 @@ struct Inbox<T> {
     /// In the order of their arrival.
     results: RefCell<SmallVec<[MemberResult<T>; QUORUM_SIZE]>>,
     listener: RefCell<Option<(Listener, VoteCondition<T>)>>,
+    /// Covers all votes of each member that has replied.
+    positions: RefCell<SmallVec<[VoterPosition; REPLICA_COUNT]>>,
 }
 
 struct RunningCall {
@@ -89,9 +95,9 @@ impl CallHandle {
 
 impl<T> Votes<T> {
     pub fn new(cluster: &Rc<Cluster>, header: VoteHeader) -> Self {
-        let (calls, call_count, results, listener) = Default::default();
+        let (calls, call_count, results, listener, positions) = Default::default();
         let cluster = Rc::clone(cluster);
-        let inbox = Inbox { cluster, header, calls, call_count, results, listener };
+        let inbox = Inbox { cluster, header, calls, call_count, results, listener, positions };
         Self { inbox: Rc::new(inbox), last_error: None }
     }
 
@@ -113,7 +119,7 @@ impl<T> Votes<T> {
         assert_eq!(request.header(), self.inbox.header, "one quorum uses one group epoch");
         if !connection.can_start_call(&request) {
             let cluster = Rc::clone(&self.inbox.cluster);
-            return self.add_task(member, async move {
+            return self.replace_request(member).continue_in_task(async move {
                 cluster.request_vote(&connection, member, &request).await
             });
         }
@@ -140,11 +146,11 @@ impl<T> Votes<T> {
         }
     }
 
-    /// Takes the result for `member` from `call`, in place of an earlier request.
+    /// Takes the vote of `member` from `call`, in place of an earlier request.
     pub fn add_task(
         &mut self,
         member: Member,
-        call: impl Future<Output = Result<T, CallError>> + 'static,
+        call: impl Future<Output = Result<Vote<T>, CallError>> + 'static,
     ) {
         self.replace_request(member).continue_in_task(call);
     }
@@ -157,6 +163,14 @@ impl<T> Votes<T> {
         inbox.results.borrow_mut().retain(|(other, _)| *other != member);
         let call_index = inbox.call_count.replace(inbox.call_count.get() + 1);
         ResultSender { inbox, member, call_index }
+    }
+
+    /// Returns the position that a certificate for the votes of `member` must store.
+    ///
+    /// Panics if `member` has not voted.
+    pub fn get_position(&self, member: Member) -> VoterPosition {
+        let positions = self.inbox.positions.borrow();
+        *positions.iter().find(|voter| voter.member == member).expect("the member has voted")
     }
 
     /// Returns the earliest result that has not been taken.
@@ -235,6 +249,7 @@ impl<T> Votes<T> {
     /// Returns the first majority of votes on `key` that `get_result` maps to `Ok`.
     ///
     /// A rejected ballot or an unreachable key ends the phase without waiting for a silent member.
+    /// The result is no decision yet; see [`Self::collect_certificate`].
     pub(crate) async fn collect_majority<U>(
         &mut self,
         key: BlockKey,
@@ -262,6 +277,58 @@ impl<T> Votes<T> {
         }
         Ok(granted)
     }
+
+    /// Like [`Self::collect_majority`], and then obtains the third vote or stores the positions of the
+    /// first two (R19). Call it directly after sending the requests.
+    ///
+    /// The caller must evaluate all returned votes, because the certificate holds for no part of them.
+    pub(crate) async fn collect_certificate<U>(
+        &mut self,
+        key: BlockKey,
+        policy: WitnessPolicy,
+        get_result: impl Fn(T) -> Result<U, BlockError>,
+    ) -> Result<(Vec<(Member, U)>, Certificate), QuorumError> {
+        let (cluster, start_time) = (Rc::clone(&self.inbox.cluster), Instant::now());
+        let mut granted = self.collect_majority(key, &get_result).await?;
+        let voters = [0, 1].map(|index| self.get_position(granted[index].0));
+        let group_id = self.inbox.header.group_id;
+        let third_id = self.inbox.calls.borrow().first().map(|call| call.member.node_id);
+        let deadline = third_id.and_then(|id| cluster.compute_third_vote_deadline(id, start_time));
+        let mut receive_third = async || {
+            let (member, vote) = self.receive_vote().await?;
+            Some((member, get_result(vote).ok()?))
+        };
+        let mut third = match deadline {
+            Some(deadline) => timeout_at(deadline, receive_third()).await.unwrap_or(None),
+            None => None,
+        };
+        if third.is_none() {
+            tokio::select! {
+                biased;
+                Some(vote) = receive_third() => third = Some(vote),
+                result = cluster.certify_votes(&voters, policy) => {
+                    let result = result.map_err(|source| QuorumError::Uncertified { group_id, source });
+                    return Ok((granted, result?));
+                }
+            }
+        }
+        granted.extend(third.filter(|_| guard!("R19.third-reply")));
+        Ok((granted, Certificate::Complete))
+    }
+
+    /// Stores the positions of `members`, which have voted.
+    pub(crate) async fn certify_members(
+        &self,
+        members: impl Iterator<Item = Member>,
+        policy: WitnessPolicy,
+    ) -> Result<Certificate, QuorumError> {
+        let voters = Vec::from_iter(members.map(|member| self.get_position(member)));
+        let result = self.inbox.cluster.certify_votes(&voters, policy).await;
+        result.map_err(|source| QuorumError::Uncertified {
+            group_id: self.inbox.header.group_id,
+            source,
+        })
+    }
 }
 
 impl<T> Drop for Votes<T> {
@@ -287,6 +354,19 @@ impl<T> Inbox<T> {
         let index = calls.iter().position(is_match)?;
         Some(calls.remove(index))
     }
+
+    /// Keeps the position of an earlier boot. The member may have lost the votes of that boot, so a
+    /// certificate must fail unless a holder still stores it.
+    fn record_position(&self, voter: VoterPosition) {
+        let mut positions = self.positions.borrow_mut();
+        match positions.iter_mut().find(|other| other.member == voter.member) {
+            None => positions.push(voter),
+            Some(other) if is_same_boot(other.to_witness(), voter.to_witness()) => {
+                *other = std::cmp::max_by_key(*other, voter, |it| it.position);
+            }
+            Some(_) => {}
+        }
+    }
 }
 
 impl<T> ResultSender<T> {
@@ -294,7 +374,7 @@ impl<T> ResultSender<T> {
         self.inbox.take_call(|call| call.call_index == self.call_index)
     }
 
-    fn continue_in_task(self, call: impl Future<Output = Result<T, CallError>> + 'static)
+    fn continue_in_task(self, call: impl Future<Output = Result<Vote<T>, CallError>> + 'static)
     where
         T: 'static,
     {
@@ -305,8 +385,12 @@ impl<T> ResultSender<T> {
         inbox.calls.borrow_mut().push(RunningCall { member, call_index, handle });
     }
 
-    fn send_result(&self, result: Result<T, CallError>) {
+    fn send_result(&self, result: Result<Vote<T>, CallError>) {
         self.take_call().expect("a cancelled call has no result");
+        let result = result.map(|vote| {
+            self.inbox.record_position(VoterPosition::from_vote(self.member, &vote));
+            vote.value
+        });
         let Inbox { calls, results, listener, .. } = &*self.inbox;
         let listener = listener.borrow_mut().take_if(|(_, condition)| {
             !result.as_ref().is_ok_and(condition.is_expected)

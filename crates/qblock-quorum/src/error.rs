@@ -31,10 +31,34 @@ pub struct ControllersUnavailable {
     pub refusal: Option<Refusal>,
 }
 
+/// The reason why `holder_id` has not stored the log position of `voter_id` (R19).
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CertificateError {
+    #[error("node_id={holder_id} did not store the position of node_id={voter_id}: {source}")]
+    Failed { voter_id: NodeId, holder_id: NodeId, source: CallError },
+    #[error(
+        "node_id={holder_id} refused the position of node_id={voter_id}, whose latest start it has \
+         not compared or whose vote precedes that start"
+    )]
+    Refused { voter_id: NodeId, holder_id: NodeId },
+}
+
+impl CertificateError {
+    pub fn holder_id(&self) -> NodeId {
+        let (Self::Failed { holder_id, .. } | Self::Refused { holder_id, .. }) = *self;
+        holder_id
+    }
+}
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum QuorumError {
     #[error("no majority of group_id={group_id} replied: {source}")]
     NoQuorum { group_id: GroupId, source: CallError },
+    #[error(
+        "only two members of group_id={group_id} voted, and {source}; start the third member, that \
+         node or a majority of the controllers"
+    )]
+    Uncertified { group_id: GroupId, source: CertificateError },
     /// The cached state has newer epochs now, so the operation can be repeated at once.
     #[error("the group epoch or attach epoch changed during the operation")]
     StateChanged,

@@ -3,6 +3,7 @@
 //! Clients and nodes each hold one [`Cluster`] per thread. Its futures need a tokio `LocalSet`.
 
 mod backoff;
+mod certificate;
 mod cluster;
 mod collector;
 mod commit;
@@ -15,6 +16,7 @@ mod lost_version;
 mod node_connection;
 mod node_pool;
 mod outage;
+mod position_queue;
 mod proofs;
 mod read;
 mod refresh;
@@ -30,9 +32,10 @@ mod witness_queue;
 mod witness_table;
 
 pub use backoff::{Backoff, FailurePeriod, RetryDeadline, RetryDelay};
+pub use certificate::{Certificate, VoterPosition, WitnessPolicy};
 pub use cluster::{Cluster, ClusterConfig};
 pub use collector::{VoteCondition, VoteSubscription, Votes};
-pub use error::{CallError, ControllersUnavailable, QuorumError};
+pub use error::{CallError, CertificateError, ControllersUnavailable, QuorumError};
 pub use node_connection::NodeConnection;
 pub use read::{BlockValue, ReadTarget, StripeValue};
 pub use resolve::Resolution;

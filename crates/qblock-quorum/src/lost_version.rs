@@ -39,7 +39,8 @@ impl Cluster {
         for voter in context.group.iter_voters().filter(|voter| survivors.contains(voter)) {
             votes.add_request(voter, Prepare { header, key, ballot, stored_epoch });
         }
-        let mut states = votes.collect_majority(key, |result| result).await?;
+        let (mut states, _) =
+            votes.collect_certificate(key, context.witness_policy, |result| result).await?;
         let (_, state) = (states.iter_mut().find(|(member, _)| member.node_id == holder_id))
             .ok_or_else(unavailable)?;
         // A member can hold the payload without having accepted the record.

@@ -1,4 +1,4 @@
-//! Quorum reads of the blocks of one stripe (R4, R5).
+//! Quorum reads of the blocks of one stripe (R4, R5, R19).
 
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use qblock_protocol::message::block::{BlockError, BlockQuery, RaiseFloor, Read, ReadReply};
-use qblock_protocol::proposer::{ReadStep, decide_read_step, get_layer_state};
+use qblock_protocol::proposer::{ReadDecision, ReadStep, decide_read_step, get_layer_state};
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockKey, BlockState, LayerId, Member, NodeId, PageMask, Pages,
@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::successor::SuccessorSearch;
-use crate::{Cluster, QuorumError, Resolution, VoteContext, Votes};
+use crate::{Cluster, QuorumError, Resolution, VoteContext, VoterPosition, Votes, WitnessPolicy};
 
 /// The hedge delay as a multiple of the mean read latency.
 const HEDGE_LATENCY_FACTOR: u32 = 4;
@@ -82,6 +82,8 @@ struct ReadRound<'a> {
     top_layer_id: LayerId,
     queries: &'a [BlockQuery],
     replies: SmallVec<[(Member, ReadReply); REPLICA_COUNT]>,
+    /// The position of each of `replies`.
+    positions: SmallVec<[VoterPosition; REPLICA_COUNT]>,
     /// Members that were asked for pages. Omitted pages mean zeros only in their replies.
     page_sources: SmallVec<[Member; REPLICA_COUNT]>,
 }
@@ -96,10 +98,24 @@ impl Cluster {
         target: ReadTarget,
         queries: &[BlockQuery],
     ) -> Result<StripeValue, QuorumError> {
+        self.read_with_policy(volume_id, target, queries, WitnessPolicy::IfResponsive).await
+    }
+
+    /// Like [`Self::read_blocks`]. A read on which a write relies needs [`WitnessPolicy::Required`].
+    pub async fn read_with_policy(
+        self: &Rc<Self>,
+        volume_id: VolumeId,
+        target: ReadTarget,
+        queries: &[BlockQuery],
+        witness_policy: WitnessPolicy,
+    ) -> Result<StripeValue, QuorumError> {
         let stripe_index = queries[0].block_index.to_stripe_index();
         let mut backoff = None;
         loop {
-            let context = self.create_vote_context(volume_id, stripe_index)?;
+            let context = VoteContext {
+                witness_policy,
+                ..self.create_vote_context(volume_id, stripe_index)?
+            };
             let top_layer_id = target.find_top_layer(&context.volume)?;
             match self.read_in_context(&context, top_layer_id, queries).await {
                 Ok(blocks) => return Ok(StripeValue { volume: context.volume, blocks }),
@@ -149,6 +165,7 @@ impl Cluster {
             top_layer_id,
             queries,
             replies: SmallVec::new(),
+            positions: SmallVec::new(),
             page_sources: SmallVec::new(),
         };
         let result = round.collect_replies().await;
@@ -160,7 +177,9 @@ impl Cluster {
             // Boxed to keep the future of the common case small.
             None => {
                 Box::pin(async {
-                    if indexes.clone().any(|index| round.decide_step(index) == ReadStep::RaiseFloor)
+                    if indexes
+                        .clone()
+                        .any(|index| round.decide_read(index).step == ReadStep::RaiseFloor)
                     {
                         round.raise_floors().await?;
                         round.collect_replies().await?;
@@ -259,7 +278,7 @@ impl ReadRound<'_> {
 
         let mut awaited_count = QUORUM_SIZE;
         if awaits_third_voter
-            || !(0..self.queries.len()).all(|index| self.decide_step(index).is_final())
+            || !(0..self.queries.len()).all(|index| self.decide_read(index).is_final())
         {
             if let Some(voter) = third_voter.take_if(is_responsive) {
                 self.add_request(&mut votes, voter, false);
@@ -281,6 +300,7 @@ impl ReadRound<'_> {
         for voter in voters[..awaited_count].iter().filter(|&&voter| !self.has_replied(voter)) {
             cluster.mark_node_slow(voter.node_id);
         }
+        self.positions = self.replies.iter().map(|&(voter, _)| votes.get_position(voter)).collect();
         Ok(())
     }
 
@@ -312,7 +332,7 @@ impl ReadRound<'_> {
         self.replies.iter().any(|&(member, _)| member == voter)
     }
 
-    fn decide_step(&self, index: usize) -> ReadStep {
+    fn decide_read(&self, index: usize) -> ReadDecision {
         let reports: SmallVec<[_; REPLICA_COUNT]> =
             self.replies.iter().map(|(_, reply)| (reply.floor, &reply.blocks[index])).collect();
         decide_read_step(&self.context.volume, self.top_layer_id, &reports)
@@ -338,7 +358,7 @@ impl ReadRound<'_> {
 
     /// Returns the block's value if the replies suffice.
     fn get_value(&self, index: usize) -> Option<BlockValue> {
-        let value = match self.decide_step(index) {
+        let value = match Some(self.decide_read(index)).filter(ReadDecision::is_final)?.step {
             ReadStep::ReturnAbsent => {
                 self.create_value(index, self.top_layer_id, Ballot::ZERO, Record::ABSENT)
             }
@@ -377,8 +397,13 @@ impl ReadRound<'_> {
 
     async fn complete_or_supersede_block(&self, index: usize) -> Result<BlockValue, QuorumError> {
         let Self { cluster, context, top_layer_id, .. } = *self;
-        let completion = self.complete_block(index);
-        let Some(lower_bound) = self.decide_step(index).get_highest_ballot() else {
+        let ReadDecision { step, absence_voter_mask } = self.decide_read(index);
+        if absence_voter_mask != 0 && step != ReadStep::RaiseFloor {
+            self.certify_replies(|reply_index| absence_voter_mask & (1 << reply_index) != 0)
+                .await?;
+        }
+        let completion = self.complete_block(index, step);
+        let Some(lower_bound) = step.get_highest_ballot() else {
             return completion.await;
         };
         let query = self.queries[index];
@@ -386,10 +411,29 @@ impl ReadRound<'_> {
         search.race_with(completion).await
     }
 
-    /// Performs the write-back, resolution or payload fetch that the block needs.
-    async fn complete_block(&self, index: usize) -> Result<BlockValue, QuorumError> {
+    /// Stores the positions of the replies whose index `is_selected`.
+    async fn certify_replies(
+        &self,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> Result<(), QuorumError> {
+        let Self { cluster, context, .. } = *self;
+        let voters = (0..self.positions.len()).filter(|&index| is_selected(index));
+        let voters = Vec::from_iter(voters.map(|index| self.positions[index]));
+        cluster.certify_votes(&voters, context.witness_policy).await.map(drop).map_err(|source| {
+            // A node whose disk hangs still answers reads, so the next attempt must avoid it.
+            cluster.mark_node_slow(source.holder_id());
+            QuorumError::Uncertified { group_id: context.group_id, source }
+        })
+    }
+
+    /// Obtains the certificate, write-back, resolution or payload that the block needs.
+    async fn complete_block(
+        &self,
+        index: usize,
+        step: ReadStep,
+    ) -> Result<BlockValue, QuorumError> {
         let Self { cluster, context, top_layer_id, .. } = *self;
-        let (layer_id, Resolution { ballot, record, pages }) = match self.decide_step(index) {
+        let (layer_id, Resolution { ballot, record, pages }) = match step {
             ReadStep::ReturnAbsent => {
                 return Ok(self.create_value(index, top_layer_id, Ballot::ZERO, Record::ABSENT));
             }
@@ -397,6 +441,11 @@ impl ReadRound<'_> {
                 return Err(QuorumError::Undecided(self.get_key(index, top_layer_id)));
             }
             ReadStep::Return(layer_id, BlockState { ballot, record, .. }) => {
+                (layer_id, Resolution { ballot, record, pages: None })
+            }
+            ReadStep::Certify(layer_id, BlockState { ballot, record, .. }) => {
+                let states = self.get_states(index, layer_id);
+                self.certify_replies(|reply_index| states[reply_index].1.ballot == ballot).await?;
                 (layer_id, Resolution { ballot, record, pages: None })
             }
             ReadStep::WriteBack(layer_id, tally) => {
@@ -445,6 +494,7 @@ impl ReadRound<'_> {
         Ok(value)
     }
 
+    /// The read that follows obtains the certificate, as does every other one that relies on the floors.
     async fn raise_floors(&self) -> Result<(), QuorumError> {
         let header = self.context.to_header();
         let mut votes = Votes::new(self.cluster, header);

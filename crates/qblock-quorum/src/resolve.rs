@@ -12,12 +12,12 @@ use qblock_protocol::message::pending_limit::{LimitSuspension, SuspendPendingLim
 use qblock_protocol::proposer::Tally;
 use qblock_protocol::{
     Ballot, BlockKey, BlockState, Content, GroupEpoch, Member, NodeId, PageMask, Pages,
-    PayloadStatus, QUORUM_SIZE, Record, RecordKind,
+    PayloadStatus, QUORUM_SIZE, Record, RecordKind, guard,
 };
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Cluster, QuorumError, VoteContext, Votes};
+use crate::{Certificate, Cluster, QuorumError, VoteContext, Votes, WitnessPolicy};
 
 /// Time for which a write-back that a full member has refused waits for the third member.
 const SHARE_DELAY: Duration = Duration::from_millis(250);
@@ -46,26 +46,26 @@ impl Cluster {
         lower_bound: Ballot,
         stored_epoch: Option<GroupEpoch>,
     ) -> Result<Resolution, QuorumError> {
-        self.resolve_with_holder(key, lower_bound, stored_epoch, None).await
+        self.resolve_with_policy(key, lower_bound, stored_epoch, WitnessPolicy::Required).await
     }
 
-    /// Like [`Self::resolve_block`], but also awaits the promise of `holder`. Its record may have been
-    /// acknowledged together with a member that has since been rolled back (R9).
-    pub async fn resolve_with_holder(
+    /// Like [`Self::resolve_block`]. A resolution that a read needs has [`WitnessPolicy::IfResponsive`].
+    pub async fn resolve_with_policy(
         self: &Rc<Self>,
         key: BlockKey,
         lower_bound: Ballot,
         stored_epoch: Option<GroupEpoch>,
-        holder: Option<Member>,
+        witness_policy: WitnessPolicy,
     ) -> Result<Resolution, QuorumError> {
         let context = self.create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
-        match self.run_phases(&context, key, lower_bound, stored_epoch, holder).await {
+        let context = VoteContext { witness_policy, ..context };
+        match self.run_phases(&context, key, lower_bound, stored_epoch).await {
             // The caller did not know the members' promises, so this is not yet contention.
             // A writer's retry is, and the member that holds it resolves it if the writer fails.
             Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. })
                 if rejected.promise.get_rejection_count() == 0 =>
             {
-                self.run_phases(&context, key, rejected.promise, stored_epoch, holder).await
+                self.run_phases(&context, key, rejected.promise, stored_epoch).await
             }
             result => result,
         }
@@ -83,7 +83,7 @@ impl Cluster {
         stored_epoch: Option<GroupEpoch>,
     ) -> Result<Resolution, QuorumError> {
         let start_time = Instant::now();
-        let result = self.run_phases(context, key, lower_bound, stored_epoch, None).await;
+        let result = self.run_phases(context, key, lower_bound, stored_epoch).await;
         if let Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. }) = &result
             && rejected.promise.round > 1
         {
@@ -100,7 +100,6 @@ impl Cluster {
         key: BlockKey,
         lower_bound: Ballot,
         stored_epoch: Option<GroupEpoch>,
-        holder: Option<Member>,
     ) -> Result<Resolution, QuorumError> {
         let header = context.to_header();
         let ballot = lower_bound
@@ -110,15 +109,13 @@ impl Cluster {
         for voter in context.group.iter_voters() {
             votes.add_request(voter, Prepare { header, key, ballot, stored_epoch });
         }
-        let states = votes.collect_majority(key, |result| result).await;
+        let policy = context.witness_policy;
+        let states = match guard!("R19.prepare") {
+            true => votes.collect_certificate(key, policy, |result| result).await.map(|it| it.0),
+            false => votes.collect_majority(key, |result| result).await,
+        };
         self.record_attempt(context.group_id, &states);
         let mut states = states?;
-        if holder.is_some_and(|holder| states.iter().all(|&(member, _)| member != holder)) {
-            let Some((member, Ok(state))) = votes.receive_vote().await else {
-                return Err(QuorumError::Undecided(key));
-            };
-            states.push((member, state));
-        }
         let result = self.commit_highest_record(context, key, ballot, &states).await;
         // A pending record whose only payload is damaged would block the register forever. The
         // other two members are also a majority, and they hold any record that was committed.
@@ -128,13 +125,15 @@ impl Cluster {
                 states.push((member, state));
             }
             states.sort_by_key(|(_, state)| state.ballot);
-            return self.commit_highest_record(context, key, ballot, &states[..QUORUM_SIZE]).await;
+            states.truncate(QUORUM_SIZE);
+            votes.certify_members(states.iter().map(|&(member, _)| member), policy).await?;
+            return self.commit_highest_record(context, key, ballot, &states).await;
         }
         result
     }
 
     /// Has a majority accept the highest record in `states` under `ballot`, which is either that
-    /// record's own ballot or one that the members in `states` have promised.
+    /// record's own ballot or one that the members in `states` have promised with a certificate.
     pub(crate) async fn commit_highest_record(
         self: &Rc<Self>,
         context: &VoteContext,
@@ -183,7 +182,14 @@ impl Cluster {
                 }
                 result
             };
-            votes.collect_majority(key, get_result).await.map(|_| votes)
+            if !guard!("R19.write-back") {
+                return votes
+                    .collect_majority(key, get_result)
+                    .await
+                    .map(|_| Certificate::Complete);
+            }
+            let result = votes.collect_certificate(key, context.witness_policy, get_result).await;
+            result.map(|(_, certificate)| certificate)
         };
         // A full member never regains its retained slots by itself, so it spends them only if no
         // majority accepts otherwise.
@@ -193,7 +199,7 @@ impl Cluster {
             result = request_accepts(&[]) => Some(result),
             () = member_refused.notified().then(|()| sleep(SHARE_DELAY)), if needs_slot => None,
         };
-        let votes = match result {
+        let certificate = match result {
             None
             | Some(Err(QuorumError::Refused { source: BlockError::OutOfSpace { .. }, .. }))
                 if needs_slot =>
@@ -202,37 +208,13 @@ impl Cluster {
             }
             result => result.expect("only a write-back that needs a slot stops waiting")?,
         };
-        // A mark would let this read's successor search end it earlier.
-        if self.config.persists_witnesses {
-            self.wait_for_third_record(context, votes).await;
-        }
-        for voter in context.group.iter_voters() {
-            let mark = CommitMark { key, ballot, missed_by: None, is_stored_by_all: false };
-            self.queue_commit_mark(&context.group, voter.node_id, mark);
+        if certificate == Certificate::Complete || !guard!("R19.mark-needs-witnesses") {
+            for voter in context.group.iter_voters() {
+                let mark = CommitMark { key, ballot, missed_by: None, is_stored_by_all: false };
+                self.queue_commit_mark(&context.group, voter.node_id, mark);
+            }
         }
         Ok(Resolution { ballot, record, pages })
-    }
-
-    /// A reader returns what it has committed, so that needs the same evidence as a write (R9): the
-    /// remaining one of `votes`, or the positions of the other two.
-    async fn wait_for_third_record(
-        self: &Rc<Self>,
-        context: &VoteContext,
-        mut votes: Votes<WriteReply>,
-    ) {
-        let node_ids = Vec::from_iter(context.group.iter_voters().map(|voter| voter.node_id));
-        let store_witnesses = async {
-            if !node_ids.iter().any(|&node_id| self.is_node_suspected(node_id)) {
-                sleep(self.get_hedge_delay()).await;
-            }
-            self.persist_witnesses(&node_ids, Duration::ZERO).await;
-        };
-        let is_accepted = |(_, reply): (_, WriteReply)| reply.results.iter().all(Result::is_ok);
-        tokio::select! {
-            biased;
-            true = votes.receive_vote().map(|vote| vote.is_some_and(is_accepted)) => {}
-            () = store_witnesses => {}
-        }
     }
 
     /// Has the member that reports `record` suspend the limit of each member in `states` that lacks

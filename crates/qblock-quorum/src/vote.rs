@@ -10,7 +10,7 @@ use qblock_protocol::{
     GroupEntry, GroupId, Member, Method, StripeIndex, VolumeEntry, VolumeId, compute_group_id,
 };
 
-use crate::{CallError, Cluster, NodeConnection, QuorumError};
+use crate::{CallError, Cluster, NodeConnection, QuorumError, WitnessPolicy};
 
 /// The entries under which all phases of one attempt run.
 #[derive(Clone, Debug)]
@@ -18,6 +18,7 @@ pub struct VoteContext {
     pub group_id: GroupId,
     pub group: GroupEntry,
     pub volume: Arc<VolumeEntry>,
+    pub witness_policy: WitnessPolicy,
 }
 
 impl VoteContext {
@@ -45,7 +46,7 @@ impl Cluster {
         let volume = state.get_volume(volume_id).ok_or(QuorumError::NotFound(volume_id))?.clone();
         let group_id = compute_group_id(volume_id, stripe_index, state.group_count());
         let group = *state.get_group(group_id).expect("group_id is below group_count");
-        Ok(VoteContext { group_id, group, volume })
+        Ok(VoteContext { group_id, group, volume, witness_policy: WitnessPolicy::Required })
     }
 
     /// Returns whether the cached state still has the epochs in `header`.
@@ -114,7 +115,7 @@ impl Cluster {
         connection: &NodeConnection,
         member: Member,
         request: &M,
-    ) -> Result<M::Value, CallError> {
+    ) -> Result<Vote<M::Value>, CallError> {
         let VoteHeader { group_id, volume_id, .. } = request.header();
         self.send_node_marks(connection);
         let vote = self.call_with_state(connection, request, &[group_id], &[volume_id]).await?;
@@ -128,15 +129,15 @@ impl Cluster {
         member: Member,
         request: &M,
         refusal: VoteError,
-    ) -> Result<M::Value, CallError> {
+    ) -> Result<Vote<M::Value>, CallError> {
         let VoteHeader { group_id, volume_id, .. } = request.header();
         let vote =
             self.handle_refusal(connection, request, refusal, &[group_id], &[volume_id]).await?;
         Ok(self.record_vote(member, vote))
     }
 
-    pub(crate) fn record_vote<T>(&self, member: Member, vote: Vote<T>) -> T {
+    pub(crate) fn record_vote<T>(&self, member: Member, vote: Vote<T>) -> Vote<T> {
         self.record_voter_position(Witness { member, position: vote.position });
-        vote.value
+        vote
     }
 }

@@ -2,21 +2,22 @@
 //!
 //! A block that no member of a majority lists has no committed payload. After an unclean detach it
 //! must also be unable to gain one from the dead writer (R5): either all three members omit it, or
-//! two members omit it after raising their absence floors.
+//! two members omit it after raising their absence floors, with a certificate (R19).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::ops::Range;
 
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteHeader};
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{
     BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE, REPLICA_COUNT,
-    StripeIndex, compute_group_id,
+    StripeIndex, compute_group_id, guard,
 };
-use qblock_quorum::{CallError, QuorumError, ReadTarget};
+use qblock_quorum::{CallError, QuorumError, ReadTarget, VoterPosition, WitnessPolicy};
 use qblock_rpc::RpcError;
 use tokio::time::{Instant, timeout_at};
 
@@ -55,6 +56,8 @@ struct Listing<'a> {
     candidates: Candidates,
     /// Groups for which no attempt has had enough replies.
     remaining_group_ids: BTreeSet<GroupId>,
+    /// The two votes of each group whose replies rely on floors that have no certificate yet.
+    floor_voters: BTreeMap<GroupId, Vec<VoterPosition>>,
 }
 
 impl Reader<'_> {
@@ -96,6 +99,7 @@ impl Reader<'_> {
             base_layer_id,
             start_index: stripe_indexes.start,
             candidates: Candidates { block_masks: BTreeMap::new(), end_index: stripe_indexes.end },
+            floor_voters: BTreeMap::new(),
             remaining_group_ids: if stripe_indexes.len() > 4 * group_count as usize {
                 (0..group_count).map(GroupId::new).collect()
             } else {
@@ -105,9 +109,13 @@ impl Reader<'_> {
         let mut backoff = self.context.create_backoff(self.context.compute_deadline());
         let mut is_retry = false;
         loop {
-            match listing.list_remaining_groups(is_retry).await {
+            let mut result = listing.list_remaining_groups(is_retry).await;
+            if result.is_ok() {
+                result = listing.certify_floors().await;
+            }
+            match result {
                 Ok(()) => return Ok(listing.candidates),
-                Err(QuorumError::NoQuorum { .. })
+                Err(QuorumError::NoQuorum { .. } | QuorumError::Uncertified { .. })
                     if !is_retry || backoff.wait_for_retry().await => {}
                 Err(error) => return Err(error),
             }
@@ -147,6 +155,7 @@ impl Listing<'_> {
         let mut awaited_members =
             BTreeSet::from_iter(requests.keys().copied().filter(is_responsive));
         let mut reply_counts = BTreeMap::<GroupId, usize>::new();
+        let mut floor_voters = BTreeMap::<GroupId, Vec<VoterPosition>>::new();
         let mut minority_count = self.remaining_group_ids.len();
         let mut last_error = CallError::TimedOut(cluster.get_hedge_delay());
         let mut deadline = reader.context.compute_deadline();
@@ -161,7 +170,10 @@ impl Listing<'_> {
             awaited_members.remove(&member);
             let is_refused = matches!(result, Err(CallError::Refused(_)));
             match result {
-                Ok(StripeList { block_masks, end_index }) => {
+                Ok((StripeList { block_masks, end_index }, floor_votes)) => {
+                    for (group_id, voter) in floor_votes {
+                        floor_voters.entry(group_id).or_default().push(voter);
+                    }
                     self.candidates.merge(block_masks, end_index.get());
                     for (group_id, _) in &request.groups {
                         let reply_count = reply_counts.entry(*group_id).or_default();
@@ -169,6 +181,7 @@ impl Listing<'_> {
                         minority_count -= usize::from(*reply_count == QUORUM_SIZE);
                         if *reply_count == required_count {
                             self.remaining_group_ids.remove(group_id);
+                            self.floor_voters.extend(floor_voters.remove_entry(group_id));
                         }
                     }
                 }
@@ -185,6 +198,25 @@ impl Listing<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A group whose certificate fails is listed again.
+    async fn certify_floors(&mut self) -> Result<(), QuorumError> {
+        let cluster = &self.reader.context.cluster;
+        let groups =
+            mem::take(&mut self.floor_voters).into_iter().filter(|_| guard!("R19.listing"));
+        let attempts = groups.map(async |(group_id, voters)| {
+            Some((
+                group_id,
+                cluster.certify_votes(&voters, WitnessPolicy::IfResponsive).await.err()?,
+            ))
+        });
+        let mut result = Ok(());
+        for (group_id, source) in join_all(attempts).await.into_iter().flatten() {
+            self.remaining_group_ids.insert(group_id);
+            result = Err(QuorumError::Uncertified { group_id, source });
+        }
+        result
     }
 
     fn create_requests(
@@ -214,19 +246,22 @@ impl Listing<'_> {
     }
 }
 
+/// Also returns the vote for each floor that the member has raised first.
 async fn list_member(
     reader: Reader<'_>,
     member: Member,
     request: &ListStripes,
     needs_floors: bool,
-) -> Result<StripeList, CallError> {
+) -> Result<(StripeList, Vec<(GroupId, VoterPosition)>), CallError> {
     let cluster = &reader.context.cluster;
     let ListStripes { volume_id, attach_epoch, ref groups, ref stripe_indexes, .. } = *request;
     let connection = cluster.connect_node(member.node_id)?;
+    let mut floor_votes = Vec::new();
     if needs_floors {
-        try_join_all(groups.iter().map(async |&(group_id, group_epoch)| {
+        floor_votes = try_join_all(groups.iter().map(async |&(group_id, group_epoch)| {
             let header = VoteHeader { group_id, group_epoch, volume_id, attach_epoch };
-            cluster.request_vote(&connection, member, &RaiseFloor { header }).await
+            let vote = cluster.request_vote(&connection, member, &RaiseFloor { header }).await?;
+            Ok::<_, CallError>((group_id, VoterPosition::from_vote(member, &vote)))
         }))
         .await?;
     }
@@ -234,5 +269,9 @@ async fn list_member(
     let list = cluster.call_with_state(&connection, request, &group_ids, &[volume_id]).await?;
     let is_valid = list.end_index > stripe_indexes.start
         && list.block_masks.iter().all(|(index, _)| stripe_indexes.contains(index));
-    if is_valid { Ok(list) } else { Err(RpcError::MalformedReply { method: "ListStripes" }.into()) }
+    if is_valid {
+        Ok((list, floor_votes))
+    } else {
+        Err(RpcError::MalformedReply { method: "ListStripes" }.into())
+    }
 }

@@ -162,7 +162,8 @@ impl VolumeState {
         self: &Rc<Self>,
         result: Result<CommittedWrite, VolumeError>,
     ) -> Result<(), VolumeError> {
-        self.finish_write(result?).await
+        self.finish_write(result?).await;
+        Ok(())
     }
 
     /// Applies `requests` as one write. If it `has_waited` in a batch, it expects no reclamation.
@@ -205,7 +206,7 @@ impl VolumeState {
         let _guard = self.begin_divided_discard();
         let mut start = 0;
         while start < edits.len() {
-            self.finish_write(write).await?;
+            self.finish_write(write).await;
             let part = &edits[start..][..(edits.len() - start).min(parts.borrow().get_max_count())];
             write = loop {
                 let space_timeout = self.context.config.space_timeout;

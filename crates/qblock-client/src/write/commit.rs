@@ -27,7 +27,7 @@ fn record_commit(context: &ClientContext, proposal: &Proposal) {
 }
 
 impl Round {
-    /// Caches the committed versions and queues their marks. Only the first call has an effect.
+    /// Caches the certified versions and queues their marks. Only the first call has an effect.
     pub fn record_commits(&mut self) {
         if self.late_voter_mask.is_some() {
             return;
@@ -36,7 +36,8 @@ impl Round {
         self.late_voter_mask = Some(
             voters.fold(0, |mask, (index, voter)| mask | u8::from(voter.is_waiting()) << index),
         );
-        for (index, block) in self.iter_blocks().filter(|&(index, _)| self.has_quorum(index)) {
+        for (index, block) in self.iter_blocks().filter(|&(index, _)| self.is_block_complete(index))
+        {
             record_commit(&self.context, &block.proposal);
             // A member ignores a mark that overtakes its accept, so the third member gets one
             // after its reply.
@@ -88,7 +89,7 @@ impl Round {
         }
     }
 
-    /// Replaces this round by one for its uncommitted blocks, under the current group epoch.
+    /// Replaces this round by one for its blocks without a certificate, under the current group epoch.
     ///
     /// After a reader's higher promise, a block keeps its version and takes the ballot of the next
     /// sequence, which is above every round of an earlier one.
@@ -100,7 +101,7 @@ impl Round {
         {
             return Err(error.into());
         }
-        let blocks = self.iter_blocks().filter(|&(index, _)| !self.has_quorum(index));
+        let blocks = self.iter_blocks().filter(|&(index, _)| !self.is_block_complete(index));
         let blocks = blocks.map(|(index, block)| {
             let mut block = block.clone();
             let has_rejected =
@@ -117,11 +118,7 @@ impl Round {
             block
         });
         // Fails under another attach epoch, where a retry could undo a later write.
-        let mut round = Self::new(&self.context, attachment, blocks.collect(), true)?;
-        let is_repeated = |key| round.blocks.iter().any(|block| block.proposal.key == key);
-        round.earlier_commits =
-            self.iter_written_keys().filter(|&(key, _)| !is_repeated(key)).collect();
-        *self = round;
+        *self = Self::new(&self.context, attachment, blocks.collect(), true)?;
         self.start_phase(None);
         Ok(())
     }

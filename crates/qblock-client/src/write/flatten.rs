@@ -12,7 +12,7 @@ use qblock_protocol::{
     BLOCK_BYTES, BlockIndex, BlockKey, Content, LayerId, PageMask, Pages, Record, RecordKind,
     VolumeEntry,
 };
-use qblock_quorum::{QuorumError, ReadTarget};
+use qblock_quorum::{QuorumError, ReadTarget, WitnessPolicy};
 use smallvec::{SmallVec, smallvec};
 
 use super::edit::collect_edits;
@@ -52,7 +52,7 @@ impl VolumeState {
         self.finish_write(
             self.run_write(self.context.config.space_timeout, || false, plan_write).await?,
         )
-        .await?;
+        .await;
         Ok(copied_count.get())
     }
 
@@ -108,8 +108,14 @@ impl VolumeState {
         let create_query =
             |&block_index| BlockQuery { block_index, pages: PageMask::EMPTY, cached_version: None };
         let queries: Vec<_> = block_indexes.iter().map(create_query).collect();
-        let read_target =
-            |target| self.context.cluster.read_blocks(self.volume_id, target, &queries);
+        let read_target = |target| {
+            self.context.cluster.read_with_policy(
+                self.volume_id,
+                target,
+                &queries,
+                WitnessPolicy::Required,
+            )
+        };
         let stripes = try_join_all(iter_lowest_targets(entry).map(read_target)).await?;
         let is_inherited = |index: &usize| {
             stripes.iter().any(|stripe| stripe.blocks[*index].record.kind == RecordKind::Absent)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::BlockError;
 use qblock_protocol::{BLOCK_BYTES, Ballot, BlockIndex, BlockKey};
-use qblock_quorum::QuorumError;
+use qblock_quorum::{QuorumError, WitnessPolicy};
 
 use super::plan::BlockWrite;
 use super::version_cache::StripeKey;
@@ -46,10 +46,13 @@ impl VolumeState {
         let is_unresolved =
             || self.unresolved_writes.borrow().get(&key.block_index) == Some(&(key, ballot));
         let mut backoff = self.context.create_backoff(self.context.compute_deadline());
+        // Reads wait for this too. A write then obtains a certificate of its own (R19).
+        let policy = WitnessPolicy::IfResponsive;
         // A later attach epoch follows an unclean detach, after which every read is stable.
         while is_unresolved()
             && self.is_epoch_current(ballot.attach_epoch)
-            && let Err(error) = self.context.cluster.resolve_block(key, ballot, None).await
+            && let Err(error) =
+                self.context.cluster.resolve_with_policy(key, ballot, None, policy).await
         {
             // No member may hold the key, and an absence floor then replaces its rows (R16).
             if let QuorumError::Refused { source, .. } = error

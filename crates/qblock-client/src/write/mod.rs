@@ -1,8 +1,9 @@
 //! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), the retry loop
 //! (`retry_loop`, `space_wait`, `outage`), reserving space (`credits`, `node_space`, `reserve`) and committing
-//! (`flow`, `round`, `voter_call`, `commit`, `third_member`).
+//! (`flow`, `round`, `voter_call`, `certification`, `commit`, `third_member`).
 
 mod batch;
+mod certification;
 mod commit;
 mod credits;
 mod discard;
@@ -25,12 +26,10 @@ mod shared_stripes;
 mod slot_release;
 mod space_wait;
 mod third_member;
-mod unacknowledged_blocks;
 mod version_cache;
 mod voter_call;
 
 pub(crate) use batch::WriteRequest;
 pub(crate) use node_space::NodeSpaces;
 pub(crate) use queue::WriteQueue;
-pub(crate) use unacknowledged_blocks::UnacknowledgedBlocks;
 pub(crate) use version_cache::VersionCache;

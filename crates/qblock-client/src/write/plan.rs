@@ -5,8 +5,9 @@ use std::rc::Rc;
 use qblock_protocol::message::block::{BlockQuery, Proposal};
 use qblock_protocol::{
     BLOCKS_PER_STRIPE, BlockKey, Content, GroupEpoch, PageMask, Pages, Record, RecordKind, Version,
+    guard,
 };
-use qblock_quorum::{BlockValue, QuorumError, ReadTarget};
+use qblock_quorum::{BlockValue, QuorumError, ReadTarget, WitnessPolicy};
 use smallvec::SmallVec;
 
 use super::edit::BlockEdit;
@@ -110,13 +111,7 @@ impl VolumeState {
             let previous = plan.get_required_pages().and_then(|_| previous_blocks.next());
             plan.build_write(key, version, previous)
         });
-        let blocks: StripeWrite = blocks.collect();
-        if blocks.len() < edits.len() {
-            for edit in edits {
-                self.unacknowledged_blocks.wait_for_writes(edit.block_index).await;
-            }
-        }
-        Ok(blocks)
+        Ok(blocks.collect())
     }
 
     fn create_plans<'a>(
@@ -165,7 +160,8 @@ impl VolumeState {
     }
 
     /// Reads the records of the edited blocks, and of the stripe's other uncached blocks that no
-    /// batch is writing. The read is stable (R5).
+    /// batch is writing. The read is stable (R5). It needs the witnesses, because a patch marks its base
+    /// and zeros over zeros send no accept (R19).
     async fn read_bases(
         &self,
         attachment: &Attachment,
@@ -189,7 +185,8 @@ impl VolumeState {
             .collect();
         self.context.counters.borrow_mut().version_read_count += 1;
         let cluster = &self.context.cluster;
-        let read = cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries);
+        let policy = guard!("R19.base-needs-witnesses", WitnessPolicy::Required, else WitnessPolicy::IfResponsive);
+        let read = cluster.read_with_policy(self.volume_id, ReadTarget::Head, &queries, policy);
         for value in read.await?.blocks {
             let BlockValue { key, ballot, record: Record { version, kind }, .. } = value;
             entry.bases[key.block_index.to_stripe_offset()] = Some(match kind {

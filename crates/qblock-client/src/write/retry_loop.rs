@@ -14,7 +14,7 @@ use qblock_quorum::{Backoff, QuorumError, RetryDeadline};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::{OwnedMutexGuard, RwLockReadGuard};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use super::plan::StripeWrite;
 use super::reserve::{count_row_demand, count_slot_demand, wait_for_space_checks};
@@ -231,14 +231,19 @@ impl<'a> Write<'a> {
         Err(failure)
     }
 
-    /// Waits until every round has its quorum, or one has a health that is worse than `tolerated`.
+    /// Waits until every round is complete, or one has a health that is worse than `tolerated`.
     async fn collect_votes(&mut self, tolerated: Health) -> Result<(), Health> {
         let cluster = &self.volume.context.cluster;
         let mut state_change = pin!(cluster.wait_for_state_change());
+        let mut timer = pin!(None::<Sleep>);
         poll_fn(|task_context| {
-            let mut worst_health = None;
+            let (mut worst_health, mut wake_time) = (None, None);
             for round in &mut self.rounds {
                 round.poll_calls(task_context);
+                if self.is_admitted {
+                    let deadline = round.poll_certificate(task_context);
+                    wake_time = wake_time.into_iter().chain(deadline).min();
+                }
                 if !round.is_complete() {
                     worst_health = worst_health.max(Some(round.get_health()));
                 } else if self.is_admitted {
@@ -249,6 +254,12 @@ impl<'a> Write<'a> {
                 None => return Poll::Ready(Ok(())),
                 Some(health) if health > tolerated => return Poll::Ready(Err(health)),
                 Some(_) => {}
+            }
+            if wake_time != timer.as_ref().get_ref().as_ref().map(Sleep::deadline) {
+                timer.set(wake_time.map(sleep_until));
+            }
+            if timer.as_mut().as_pin_mut().is_some_and(|it| it.poll(task_context).is_ready()) {
+                task_context.waker().wake_by_ref();
             }
             while state_change.as_mut().poll(task_context).is_ready() {
                 state_change.set(cluster.wait_for_state_change());
@@ -348,7 +359,11 @@ impl<'a> Write<'a> {
     fn report_error(&self) -> QuorumError {
         self.rounds.iter().for_each(Round::report_availability);
         let errors = self.rounds.iter().filter_map(Round::find_error).inspect(|error| {
-            if let (QuorumError::NoQuorum { group_id, .. }, true) = error {
+            if let (
+                QuorumError::NoQuorum { group_id, .. } | QuorumError::Uncertified { group_id, .. },
+                true,
+            ) = error
+            {
                 self.volume.context.cluster.start_group_refresh(*group_id);
             }
         });
@@ -369,7 +384,7 @@ impl<'a> Write<'a> {
         }
         for round in &mut self.rounds {
             round.record_commits();
-            let blocks = round.iter_blocks().filter(|&(index, _)| !round.has_quorum(index));
+            let blocks = round.iter_blocks().filter(|&(index, _)| !round.is_block_complete(index));
             self.volume.record_indeterminate_writes(blocks.map(|(_, block)| block));
         }
         let complete_rounds = self.rounds.into_iter().filter(Round::is_complete);

@@ -1,4 +1,4 @@
-//! One stripe's write under one group epoch: the calls to its voters and their tally (R6, R15).
+//! One stripe's write under one group epoch: the calls to its voters and their tally (R6, R15, R19).
 
 use std::mem;
 use std::rc::Rc;
@@ -7,11 +7,12 @@ use std::task::Context;
 use qblock_protocol::message::block::{
     AcceptMode, Admission, BlockError, VoteError, VoteHeader, WriteReply,
 };
-use qblock_protocol::{Ballot, BlockKey, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
+use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
 use qblock_quorum::{
     CallError, NodeConnection, QuorumError, VoteCondition, VoteSubscription, Votes,
 };
 
+use super::certification::Certification;
 use super::credits::{CreditUse, Fullness};
 use super::plan::{BlockWrite, StripeWrite};
 use super::voter_call::{BlockMask, Request, StageRequest, VoterCall};
@@ -25,13 +26,12 @@ pub(super) struct Round {
     pub group: GroupEntry,
     pub blocks: StripeWrite,
     pub voters: Vec<Voter>,
-    votes: Votes<WriteReply>,
+    pub votes: Votes<WriteReply>,
+    pub certification: Certification,
     /// `None` once the round sends accepts.
     stage: Option<StageRequest>,
     /// Whether an earlier round has sent accepts, so that R2 has admitted the write.
     pub is_retry: bool,
-    /// The blocks that those rounds have committed, which `blocks` omits.
-    pub earlier_commits: Vec<(BlockKey, Ballot)>,
     is_two_phase: bool,
     /// The blocks that need space, and whose base a member may lack.
     pub unconfirmed_mask: BlockMask,
@@ -185,13 +185,13 @@ impl Round {
         Ok(Self {
             context: Rc::clone(context),
             votes: Votes::new(&context.cluster, header),
+            certification: Certification::default(),
             header,
             group,
             blocks,
             voters,
             stage: None,
             is_retry,
-            earlier_commits: Vec::new(),
             is_two_phase: false,
             unconfirmed_mask,
             persistence: Persistence::Skipped,
@@ -201,12 +201,6 @@ impl Round {
 
     pub fn iter_blocks(&self) -> impl Iterator<Item = (usize, &BlockWrite)> {
         self.blocks.iter().enumerate()
-    }
-
-    /// Iterates over the keys and ballots of `blocks` and `earlier_commits`.
-    pub fn iter_written_keys(&self) -> impl Iterator<Item = (BlockKey, Ballot)> {
-        let keys = self.blocks.iter().map(|block| (block.proposal.key, block.proposal.ballot));
-        keys.chain(self.earlier_commits.iter().copied())
     }
 
     pub fn get_full_mask(&self) -> BlockMask {
@@ -222,7 +216,7 @@ impl Round {
         }
     }
 
-    fn get_quorum_mask(&self) -> BlockMask {
+    pub fn get_quorum_mask(&self) -> BlockMask {
         compute_quorum_mask(self.voters.iter().map(|voter| self.get_granted_mask(voter)))
     }
 
@@ -242,14 +236,20 @@ impl Round {
         }
     }
 
-    /// Returns whether all three members have accepted every block.
-    pub fn is_unanimous(&self) -> bool {
-        let voters = self.voters.iter().filter(|voter| voter.accepted_mask == self.get_full_mask());
-        voters.count() == REPLICA_COUNT
+    /// Returns the blocks that have their certificate or, before the accepts, their quorum.
+    pub fn get_completed_mask(&self) -> BlockMask {
+        match self.stage {
+            Some(_) => self.get_quorum_mask(),
+            None => self.get_certified_mask(),
+        }
+    }
+
+    pub fn is_block_complete(&self, index: usize) -> bool {
+        self.get_completed_mask() & (1 << index) != 0
     }
 
     pub fn is_complete(&self) -> bool {
-        self.get_quorum_mask() == self.get_full_mask()
+        self.get_completed_mask() == self.get_full_mask()
     }
 
     /// Returns whether the payloads are durable on a majority, under this ballot and group epoch.
@@ -260,7 +260,7 @@ impl Round {
 
     /// Starts staging or, for `None`, accepting.
     pub fn start_phase(&mut self, stage: Option<StageRequest>) {
-        self.stage = stage;
+        (self.stage, self.certification) = (stage, Certification::start());
         self.start_calls();
     }
 
@@ -375,7 +375,7 @@ impl Round {
         for voter_index in 0..self.voters.len() {
             if matches!(&self.voters[voter_index].status, VoterStatus::Replied(reply) if reply.is_persisted_only)
                 && self.is_replicated()
-                && !self.is_complete()
+                && self.get_quorum_mask() != self.get_full_mask()
             {
                 self.start_call(voter_index);
                 has_started = true;
@@ -415,7 +415,7 @@ impl Round {
         }
     }
 
-    /// Returns a failure that concerns a block without a quorum, and whether it ends the round.
+    /// Returns a failure that concerns an incomplete block, and whether it ends the round.
     pub fn find_error(&self) -> Option<(QuorumError, bool)> {
         let blocks = self.iter_blocks().filter(|&(index, _)| !self.has_quorum(index));
         let errors = blocks.flat_map(|(index, block)| {
@@ -436,7 +436,10 @@ impl Round {
                 Some((QuorumError::Refused { key: block.proposal.key, source }, is_final))
             })
         });
-        errors.max_by_key(|&(_, is_final)| is_final)
+        self.find_certificate_error()
+            .into_iter()
+            .chain(errors)
+            .max_by_key(|&(_, is_final)| is_final)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{Either, join_all, select};
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, Proposal, ReadCopy, RowDemand, Shortage, SlotDemand,
-    Stage, UpdateCredits, VoteHeader, WriteReply,
+    Stage, UpdateCredits, Vote, VoteHeader, WriteReply,
 };
 use qblock_protocol::{Content, Member, Pages, REPLICA_COUNT};
 use qblock_quorum::{CallError, NodeConnection, Votes};
@@ -90,7 +90,8 @@ impl VoterCall {
         match self.apply_credits(result, self.blocks.len()) {
             Ok(reply) if reply.results.contains(&Err(BlockError::BlockRequired)) => {
                 self.credit_use.update.attached_count = 0;
-                votes.add_task(self.member, self.resend_whole_blocks(reply));
+                let vote = votes.get_position(self.member).to_vote(reply);
+                votes.add_task(self.member, self.resend_whole_blocks(vote));
                 None
             }
             result => Some(result),
@@ -126,7 +127,11 @@ impl VoterCall {
     }
 
     /// Uses the original header, because a finished write must not reach a newer group epoch.
-    async fn resend_whole_blocks(self, mut reply: WriteReply) -> Result<WriteReply, CallError> {
+    async fn resend_whole_blocks(
+        self,
+        mut vote: Vote<WriteReply>,
+    ) -> Result<Vote<WriteReply>, CallError> {
+        let reply = &mut vote.value;
         let rebuilds = (reply.results.iter_mut().zip(self.blocks.iter()))
             .filter(|(result, _)| **result == Err(BlockError::BlockRequired))
             .map(async |(result, block)| {
@@ -143,8 +148,9 @@ impl VoterCall {
             let new_reply = self.apply_credits(votes.receive_result().await.1, proposal_count)?;
             results.into_iter().zip(new_reply.results).for_each(|(result, new)| *result = new);
             reply.is_persisted_only |= new_reply.is_persisted_only;
+            return Ok(votes.get_position(self.member).to_vote(vote.value));
         }
-        Ok(reply)
+        Ok(vote)
     }
 
     /// Returns `None` if no member supplies the unchanged pages of a patch.

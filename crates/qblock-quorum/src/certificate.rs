@@ -1,0 +1,174 @@
+//! The certificate that every decision needs: three votes, or two whose positions are stored (R19).
+//!
+//! A voter whose machine is restored from an image forgets its vote. With three votes, every majority
+//! still has a holder. With two, the stored position exposes the rollback before the node votes again.
+//! See `journal/certificates.md`.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{try_join, try_join_all};
+use futures::stream::FuturesUnordered;
+use qblock_protocol::message::block::Vote;
+use qblock_protocol::message::position::WitnessIds;
+use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
+use qblock_protocol::{Member, NodeId, guard};
+use tokio::time::{Instant, timeout};
+
+use crate::{CertificateError, Cluster};
+
+/// After its second vote, a decision waits for the third as long as it has taken so far, within these
+/// bounds. It then stores the voters' positions, and takes whichever completes first.
+const THIRD_VOTE_DELAY: (Duration, Duration) =
+    (Duration::from_millis(2), Duration::from_millis(25));
+
+/// What a certificate needs to know about one vote.
+#[derive(Clone, Copy, Debug)]
+pub struct VoterPosition {
+    pub member: Member,
+    pub position: LogPosition,
+    pub witness_ids: WitnessIds,
+}
+
+impl VoterPosition {
+    pub fn from_vote<T>(member: Member, vote: &Vote<T>) -> Self {
+        Self { member, position: vote.position, witness_ids: vote.witness_ids }
+    }
+
+    pub fn to_vote<T>(self, value: T) -> Vote<T> {
+        Vote { position: self.position, witness_ids: self.witness_ids, value }
+    }
+
+    pub fn to_witness(self) -> Witness {
+        Witness { member: self.member, position: self.position }
+    }
+}
+
+/// Whether a decision with two votes may do without the voters' witnesses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WitnessPolicy {
+    Required,
+    /// For reads, which need only two members (promise 3). Witnesses that reply are still awaited.
+    IfResponsive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Certificate {
+    Complete,
+    /// Only the voters have stored the positions. The read may return, but it sends no commit mark,
+    /// so that the next user of the record tries the witnesses again.
+    WithoutWitnesses,
+}
+
+impl Cluster {
+    /// Makes one attempt to store the position of each of `voters` on all of them, and on a majority of
+    /// its witnesses.
+    ///
+    /// After an error the caller must repeat the votes: a voter may have restarted, or have other
+    /// witnesses by now.
+    pub async fn certify_votes(
+        self: &Rc<Self>,
+        voters: &[VoterPosition],
+        policy: WitnessPolicy,
+    ) -> Result<Certificate, CertificateError> {
+        let store_on_witnesses = async |voter: &VoterPosition| match policy {
+            WitnessPolicy::IfResponsive if guard!("R19.read-without-witnesses") => {
+                Ok(self.try_store_on_witnesses(voter).await)
+            }
+            _ => self.store_on_witnesses(voter).await.map(|()| true),
+        };
+        let witnesses = try_join_all(voters.iter().map(store_on_witnesses));
+        let ((), results) = try_join(self.store_on_voters(voters), witnesses).await?;
+        Ok(if results.contains(&false) {
+            Certificate::WithoutWitnesses
+        } else {
+            Certificate::Complete
+        })
+    }
+
+    /// Stores the position of each of `voters` in its own witness file and on all the others.
+    pub async fn store_on_voters(
+        self: &Rc<Self>,
+        voters: &[VoterPosition],
+    ) -> Result<(), CertificateError> {
+        let mut calls = FuturesUnordered::new();
+        for voter in voters {
+            for holder in voters {
+                let is_needed = match holder.member == voter.member {
+                    true => guard!("R19.witness-file"),
+                    false => guard!("R19.other-voter"),
+                };
+                if is_needed {
+                    calls.push(self.store_position(holder.member.node_id, voter.to_witness()));
+                }
+            }
+        }
+        while let Some(result) = calls.next().await {
+            result?;
+        }
+        Ok(())
+    }
+
+    /// Asks a majority of the witnesses, and another one for each that fails or is late.
+    async fn store_on_witnesses(
+        self: &Rc<Self>,
+        voter: &VoterPosition,
+    ) -> Result<(), CertificateError> {
+        if voter.witness_ids.is_empty() || !guard!("R19.witnesses") {
+            return Ok(());
+        }
+        let hedge_delay = self.get_hedge_delay();
+        let mut node_ids = voter.witness_ids.to_vec();
+        node_ids.sort_by_key(|&node_id| {
+            self.is_node_suspected(node_id) || self.get_holder_silence(node_id) > hedge_delay
+        });
+        let mut missing_count = guard!("R19.witness-majority", node_ids.len() / 2 + 1, else 1);
+        let mut remaining_ids = node_ids.into_iter();
+        let store_position = |node_id| self.store_position(node_id, voter.to_witness());
+        let mut calls: FuturesUnordered<_> =
+            remaining_ids.by_ref().take(missing_count).map(store_position).collect();
+        while missing_count > 0 {
+            let result = match remaining_ids.len() {
+                0 => calls.next().await,
+                _ => timeout(hedge_delay, calls.next()).await.unwrap_or(None),
+            };
+            match result {
+                Some(Ok(())) => missing_count -= 1,
+                Some(Err(error)) if calls.len() + remaining_ids.len() < missing_count => {
+                    return Err(error);
+                }
+                _ => calls.extend(remaining_ids.next().map(store_position)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a majority of the witnesses has stored the position. Does not wait for one that
+    /// has been silent for `SILENT_MEMBER_TIMEOUT`.
+    async fn try_store_on_witnesses(self: &Rc<Self>, voter: &VoterPosition) -> bool {
+        let mut silences: Vec<_> =
+            voter.witness_ids.iter().map(|&node_id| self.get_holder_silence(node_id)).collect();
+        silences.sort_unstable();
+        let majority_silence = silences.get(silences.len() / 2).copied().unwrap_or_default();
+        let duration = SILENT_MEMBER_TIMEOUT.saturating_sub(majority_silence);
+        matches!(timeout(duration, self.store_on_witnesses(voter)).await, Ok(Ok(())))
+    }
+
+    /// Call it at the second vote of a decision that started at `start_time`. Returns the time until
+    /// which it waits only for the vote of `third_id`, or `None` if that node is not responding.
+    pub fn compute_third_vote_deadline(
+        &self,
+        third_id: NodeId,
+        start_time: Instant,
+    ) -> Option<Instant> {
+        let connection = self.get_connection(third_id).filter(|it| it.is_ready())?;
+        let (now, (min_delay, max_delay)) = (Instant::now(), THIRD_VOTE_DELAY);
+        let deadline = now + (now - start_time).clamp(min_delay, max_delay);
+        // A node that owed a reply long before this decision is unlikely to send this one soon.
+        let silence_start_time = connection.rpc().get_flow_status().silence_start_time;
+        let is_silent = silence_start_time.is_some_and(|time| time + max_delay < start_time);
+        (!is_silent && guard!("R19.third-vote-delay")).then_some(deadline)
+    }
+}
