@@ -20,7 +20,7 @@ use qblock_store::Scope;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::entries::MUTATIONS_PER_COMMIT;
-use crate::repair::synchronize_keys;
+use crate::repair::{recover_marks, synchronize_keys};
 use crate::replica::Replica;
 
 const CONCURRENT_RESOLUTIONS: usize = 16;
@@ -198,15 +198,15 @@ async fn resolve_entries(replica: &Replica, round: &Round) -> BTreeSet<BlockKey>
         }
     }
     let answers = join_all(partner_keys.into_iter().map(async |(partner_id, keys)| {
-        Some((synchronize_keys(replica, partner_id, &keys).await.ok()?, keys))
+        let replies = synchronize_keys(replica, partner_id, &keys).await.ok()?;
+        join_all(replies.iter().map(|records| recover_marks(replica, records))).await;
+        Some((replies.into_iter().flat_map(|records| records.ballots), keys))
     }));
     let (mut keys_with_majority, mut holder_counts) =
         (BTreeSet::new(), BTreeMap::<_, usize>::new());
     for (pending_ballots, keys) in answers.await.into_iter().flatten() {
         keys_with_majority.extend(keys);
-        pending_ballots
-            .into_iter()
-            .for_each(|pending| *holder_counts.entry(pending).or_default() += 1);
+        pending_ballots.for_each(|pending| *holder_counts.entry(pending).or_default() += 1);
     }
 
     stream::iter(entries)

@@ -1,4 +1,4 @@
-//! Batching of commit marks, with the witnesses that they relay between members.
+//! Batching of commit marks.
 //!
 //! A node's marks precede the next vote request to it and share that request's packet, so they wake
 //! neither process. In a large cluster that request can take hundreds of milliseconds to come. The
@@ -8,11 +8,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use qblock_protocol::NodeId;
 use qblock_protocol::message::block::{Commit, CommitMark};
 use qblock_protocol::timeouts::{PENDING_TIMEOUT, SILENT_MEMBER_TIMEOUT, is_ascending};
-use qblock_protocol::{GroupEntry, NodeId};
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep_until};
 
@@ -40,13 +39,8 @@ pub(crate) struct CommitQueue {
 
 struct Batch {
     marks: Vec<CommitMark>,
-    /// The other voters of the marked groups.
-    partner_ids: SmallVec<[NodeId; 4]>,
     payload_bytes: u32,
     start_time: Instant,
-    last_mark_time: Instant,
-    /// Time at which the marks are sent if a partner may lack one of their writes.
-    check_time: Option<Instant>,
 }
 
 impl Batch {
@@ -55,28 +49,18 @@ impl Batch {
             MAX_COMMIT_DELAY * MAX_DELAYED_BYTES / self.payload_bytes.max(MAX_DELAYED_BYTES);
         self.start_time + delay.max(min_delay)
     }
-
-    fn get_timer_time(&self, min_delay: Duration) -> Instant {
-        self.check_time.into_iter().fold(self.get_deadline(min_delay), Ord::min)
-    }
 }
 
 impl Cluster {
-    /// Sends `mark` to the voter `node_id` of `group` within `commit_delay`. Delivery is not
+    /// Sends `mark` to `node_id` within `commit_delay`. Delivery is not
     /// confirmed, because nodes resolve records that stay pending.
-    pub fn queue_commit_mark(
-        self: &Rc<Self>,
-        group: &GroupEntry,
-        node_id: NodeId,
-        mark: CommitMark,
-    ) {
-        self.queue_write_mark(group, node_id, mark, URGENT_MARK_BYTES);
+    pub fn queue_commit_mark(self: &Rc<Self>, node_id: NodeId, mark: CommitMark) {
+        self.queue_write_mark(node_id, mark, URGENT_MARK_BYTES);
     }
 
     /// Like [`Self::queue_commit_mark`], but the mark of a write with few `payload_bytes` waits longer.
     pub fn queue_write_mark(
         self: &Rc<Self>,
-        group: &GroupEntry,
         node_id: NodeId,
         mark: CommitMark,
         payload_bytes: usize,
@@ -84,27 +68,17 @@ impl Cluster {
         let (queue, now) = (&mut *self.commits.borrow_mut(), Instant::now());
         let batch = queue.batches.entry(node_id).or_insert_with(|| Batch {
             marks: Vec::new(),
-            partner_ids: SmallVec::new(),
             payload_bytes: 0,
             start_time: now,
-            last_mark_time: now,
-            check_time: None,
         });
-        batch.last_mark_time = now;
-        batch.check_time.get_or_insert(now + self.config.commit_delay);
         batch.marks.push(mark);
         // Such a mark starts a repair.
         let payload_bytes =
             if mark.missed_by.is_some() { URGENT_MARK_BYTES } else { payload_bytes };
         batch.payload_bytes =
             batch.payload_bytes.saturating_add(payload_bytes.try_into().unwrap_or(u32::MAX));
-        for partner_id in group.iter_voters().map(|voter| voter.node_id) {
-            if partner_id != node_id && !batch.partner_ids.contains(&partner_id) {
-                batch.partner_ids.push(partner_id);
-            }
-        }
-        let timer_time = batch.get_timer_time(self.config.commit_delay);
-        self.start_commit_timer(queue, timer_time);
+        let deadline = batch.get_deadline(self.config.commit_delay);
+        self.start_commit_timer(queue, deadline);
     }
 
     /// Sends all queued marks now.
@@ -119,7 +93,7 @@ impl Cluster {
         if connection.is_ready()
             && let Some(batch) = self.commits.borrow_mut().batches.remove(&connection.node_id())
         {
-            send_commit(connection, &self.create_commit(batch));
+            send_commit(connection, &Commit { marks: batch.marks });
         }
     }
 
@@ -152,51 +126,28 @@ impl Cluster {
     fn send_due_marks(self: &Rc<Self>) {
         let min_delay = self.config.commit_delay;
         let end_time = Instant::now() + min_delay / 2;
-        let is_due = |batch: &mut Batch| {
-            let check_time = batch.check_time.take_if(|time| *time <= end_time);
-            // The marks that were added since get their own check.
-            let last_time = batch.last_mark_time + min_delay;
-            if check_time.is_some_and(|time| time < last_time) {
-                batch.check_time = Some(last_time);
-            }
-            batch.get_deadline(min_delay) <= end_time
-                || check_time.is_some_and(|time| self.has_late_partner(batch, time - min_delay))
-        };
+        let is_due = |batch: &Batch| batch.get_deadline(min_delay) <= end_time;
         for (connection, commit) in self.take_commits(is_due) {
             send_commit(&connection, &commit);
         }
         let queue = &mut *self.commits.borrow_mut();
         queue.timer = None;
-        let timer_times = queue.batches.values().map(|batch| batch.get_timer_time(min_delay));
-        if let Some(timer_time) = timer_times.min() {
-            self.start_commit_timer(queue, timer_time);
+        let deadlines = queue.batches.values().map(|batch| batch.get_deadline(min_delay));
+        if let Some(deadline) = deadlines.min() {
+            self.start_commit_timer(queue, deadline);
         }
-    }
-
-    /// Returns whether a write that was marked by `mark_time` may have only two copies. A rollback
-    /// of either would then lose it, so their witnesses must not wait (R9).
-    fn has_late_partner(&self, batch: &Batch, mark_time: Instant) -> bool {
-        batch.partner_ids.iter().any(|&node_id| {
-            self.get_connection(node_id)
-                .is_none_or(|connection| !connection.rpc().has_answered_writes(mark_time))
-        })
     }
 
     fn take_commits(
         self: &Rc<Self>,
-        is_due: impl Fn(&mut Batch) -> bool,
+        is_due: impl Fn(&Batch) -> bool,
     ) -> Vec<(NodeConnection, Commit)> {
         let batches: Vec<_> =
             self.commits.borrow_mut().batches.extract_if(|_, batch| is_due(batch)).collect();
         let commits = batches.into_iter().filter_map(|(node_id, batch)| {
-            Some((self.connect_node(node_id).ok()?, self.create_commit(batch)))
+            Some((self.connect_node(node_id).ok()?, Commit { marks: batch.marks }))
         });
         commits.collect()
-    }
-
-    fn create_commit(&self, Batch { marks, partner_ids, .. }: Batch) -> Commit {
-        let witnesses = partner_ids.into_iter().filter_map(|id| self.get_witness(id)).collect();
-        Commit { marks, witnesses }
     }
 }
 

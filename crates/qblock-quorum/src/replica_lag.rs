@@ -91,7 +91,7 @@ impl LagReporter {
 }
 
 impl Cluster {
-    /// Call it between the quorum of a write and its acknowledgement, for the member of `group`
+    /// Call it between the certificate of a write and its acknowledgement, for the member of `group`
     /// that has not replied. Returns when the volume's lag on that member is within its limit.
     ///
     /// `marks` are those of the write's blocks in one stripe, in order. The member's call may then
@@ -124,13 +124,11 @@ impl Cluster {
             (first.volume_id, first.block_index.get()..last.block_index.get() + 1);
         let mut release = None;
         if connection.rpc().is_write_queued(volume_id, &block_indexes) {
-            let commit = Commit { marks, witnesses: Vec::new() };
+            let commit = Commit { marks };
             release = connection.rpc().handle_quorum(volume_id, &block_indexes, &commit);
         } else {
             // The accept has been sent, and the marks share the packet of the next request.
-            marks
-                .into_iter()
-                .for_each(|mark| self.queue_write_mark(group, connection.node_id(), mark, 0));
+            marks.into_iter().for_each(|mark| self.queue_write_mark(connection.node_id(), mark, 0));
         }
         loop {
             let (status, now) = (connection.rpc().get_flow_status(), Instant::now());

@@ -211,7 +211,7 @@ impl Cluster {
         if certificate == Certificate::Complete || !guard!("R19.mark-needs-witnesses") {
             for voter in context.group.iter_voters() {
                 let mark = CommitMark { key, ballot, missed_by: None, is_stored_by_all: false };
-                self.queue_commit_mark(&context.group, voter.node_id, mark);
+                self.queue_commit_mark(voter.node_id, mark);
             }
         }
         Ok(Resolution { ballot, record, pages })

@@ -70,12 +70,7 @@ impl Round {
         for (voter_index, voter) in self.voters.iter().enumerate() {
             if is_recipient(voter_index, voter) {
                 let payload_bytes = self.blocks[index].proposal.content.count_page_bytes();
-                self.context.cluster.queue_write_mark(
-                    &self.group,
-                    voter.member.node_id,
-                    mark,
-                    payload_bytes,
-                );
+                self.context.cluster.queue_write_mark(voter.member.node_id, mark, payload_bytes);
             }
         }
     }

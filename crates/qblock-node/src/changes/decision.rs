@@ -1,4 +1,6 @@
 //! The Paxos register on the old replica set that decides whether a change is activated or aborted.
+//!
+//! Each phase needs a certificate (R19).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,13 +9,32 @@ use futures::stream::FuturesUnordered;
 use qblock_protocol::message::change::{
     ChangeId, ChangeVotes, DecisionBallot, DecisionRegister, VoteOnChanges,
 };
-use qblock_protocol::{ChangeOutcome, GroupEntry, NodeId, QUORUM_SIZE, StateUpdate};
+use qblock_protocol::{
+    ChangeOutcome, GroupEntry, NodeId, QUORUM_SIZE, REPLICA_COUNT, StateUpdate, guard,
+};
+use qblock_quorum::{VoterPosition, WitnessPolicy};
 
 use super::outcome::publish_outcomes;
-use crate::membership::{Decision, MetadataChange, record_witness};
+use crate::membership::{Decision, MetadataChange};
+use crate::repair::cast_member_vote;
 use crate::replica::Replica;
 
 type Proposal = (ChangeId, Option<ChangeOutcome>);
+
+/// The replies of distinct members for one change.
+#[derive(Default)]
+struct ChangeTally {
+    registers: BTreeMap<NodeId, DecisionRegister>,
+    /// Whether the members that have granted the ballot form a certificate.
+    is_certified: bool,
+}
+
+impl ChangeTally {
+    fn list_grantors(&self, ballot: DecisionBallot) -> Vec<NodeId> {
+        let granted = self.registers.iter().filter(|(_, register)| register.promise == ballot);
+        granted.map(|(&node_id, _)| node_id).collect()
+    }
+}
 
 /// Returns the group's entry while this node does not know the change's outcome.
 pub(super) fn get_undecided_group(
@@ -28,17 +49,13 @@ pub(super) async fn handle_vote_on_changes(
     replica: &Replica,
     request: VoteOnChanges,
 ) -> Option<ChangeVotes> {
-    let VoteOnChanges { update, witness, ballot, proposals } = request;
+    let VoteOnChanges { update, ballot, proposals } = request;
     replica.cluster.merge_state(update);
-    witness.into_iter().for_each(|witness| record_witness(replica, witness));
-    let member = replica.identity.get_member()?;
     let registers =
         proposals.iter().map(|&proposal| cast_vote(replica, ballot, proposal)).collect();
     let group_ids = proposals.iter().map(|&((group_id, _), _)| group_id);
     let update = replica.cluster.state().select_entries(group_ids, []);
-    replica.log.wait_until_metadata_durable().await;
-    let witness = replica.identity.get_witness().filter(|witness| witness.member == member)?;
-    Some(ChangeVotes { witness, registers, update })
+    Some(ChangeVotes { vote: cast_member_vote(replica).await?, registers, update })
 }
 
 fn cast_vote(
@@ -91,11 +108,13 @@ pub(super) async fn propose_abort(
     let ballot = DecisionBallot { round: *round, proposer: replica.cluster.generate_random() };
     let proposals = change_ids.iter().map(|&change_id| (change_id, None)).collect();
     let (mut outcomes, mut answered_ids) = (BTreeMap::new(), Vec::new());
-    for (change_id, registers) in collect_votes(replica, ballot, proposals).await {
-        *round = registers.iter().map(|register| register.promise.round).fold(*round, u32::max);
+    for (change_id, ChangeTally { registers, is_certified }) in
+        collect_votes(replica, ballot, proposals).await
+    {
+        *round = registers.values().map(|register| register.promise.round).fold(*round, u32::max);
         answered_ids.extend((registers.len() >= QUORUM_SIZE).then_some(change_id));
-        if is_granted(&registers, ballot) {
-            let granted = registers.iter().filter(|register| register.promise == ballot);
+        if is_certified {
+            let granted = registers.values().filter(|register| register.promise == ballot);
             let accepted = granted.filter_map(|register| register.accepted);
             let highest = accepted.max_by_key(|&(accepted_ballot, _)| accepted_ballot);
             outcomes
@@ -106,11 +125,7 @@ pub(super) async fn propose_abort(
     answered_ids.into_iter().any(|change_id| get_undecided_group(replica, change_id).is_some())
 }
 
-fn is_granted(registers: &[DecisionRegister], ballot: DecisionBallot) -> bool {
-    registers.iter().filter(|register| register.promise == ballot).count() >= QUORUM_SIZE
-}
-
-/// Runs phase 2, and applies and publishes the outcomes that a majority accepts.
+/// Runs phase 2, and applies and publishes the outcomes that obtain a certificate.
 async fn commit_outcomes(
     replica: &Replica,
     ballot: DecisionBallot,
@@ -119,8 +134,8 @@ async fn commit_outcomes(
     let proposals = outcomes.iter().map(|(&change_id, &outcome)| (change_id, Some(outcome)));
     let mut update = StateUpdate::default();
     let mut involved_ids = BTreeSet::new();
-    for (change_id, registers) in collect_votes(replica, ballot, proposals.collect()).await {
-        if is_granted(&registers, ballot)
+    for (change_id, tally) in collect_votes(replica, ballot, proposals.collect()).await {
+        if tally.is_certified
             && let Some(group) = get_undecided_group(replica, change_id)
         {
             let outcome = outcomes[&change_id];
@@ -137,18 +152,18 @@ async fn commit_outcomes(
     publish_outcomes(replica, &group_ids, &involved_ids);
 }
 
-/// Returns the registers of distinct members for each change that was undecided. Ends once every
-/// change is granted or decided, so a silent member causes no delay.
+/// Returns the tally of each change that was undecided. Ends once every change is certified or decided,
+/// so a silent member causes no delay.
 async fn collect_votes(
     replica: &Replica,
     ballot: DecisionBallot,
     proposals: Vec<Proposal>,
-) -> BTreeMap<ChangeId, Vec<DecisionRegister>> {
+) -> BTreeMap<ChangeId, ChangeTally> {
     let mut proposals_by_node = BTreeMap::<NodeId, Vec<Proposal>>::new();
-    let mut registers = BTreeMap::<ChangeId, Vec<DecisionRegister>>::new();
+    let mut tallies = BTreeMap::<ChangeId, ChangeTally>::new();
     for proposal @ (change_id, _) in proposals {
         if let Some(group) = get_undecided_group(replica, change_id)
-            && registers.insert(change_id, Vec::new()).is_none()
+            && tallies.insert(change_id, ChangeTally::default()).is_none()
         {
             for member in group.members {
                 proposals_by_node.entry(member.node_id).or_default().push(proposal);
@@ -157,23 +172,53 @@ async fn collect_votes(
     }
     let mut calls: FuturesUnordered<_> = (proposals_by_node.iter())
         .map(async |(&node_id, proposals)| {
-            (proposals, request_votes(replica, node_id, ballot, proposals).await)
+            (node_id, proposals, request_votes(replica, node_id, ballot, proposals).await)
         })
         .collect();
-    while let Some((proposals, reply)) = calls.next().await {
-        let Some(votes) = reply else { continue };
-        replica.cluster.record_witness(votes.witness);
-        replica.cluster.merge_state(votes.update);
-        for (&(change_id, _), register) in proposals.iter().zip(votes.registers) {
-            registers.entry(change_id).or_default().extend(register);
+    let mut positions = BTreeMap::<NodeId, VoterPosition>::new();
+    // Many changes share a pair of voters, whose positions are stored once.
+    let (mut attempts, mut is_pair_stored) = (FuturesUnordered::new(), BTreeMap::new());
+    loop {
+        tokio::select! {
+            biased;
+            Some((node_id, proposals, reply)) = calls.next() => {
+                let Some(ChangeVotes { vote, registers, update }) = reply else { continue };
+                positions.insert(node_id, VoterPosition::from_vote(vote.value, &vote));
+                replica.cluster.merge_state(update);
+                for (&(change_id, _), register) in proposals.iter().zip(registers) {
+                    let tally = tallies.entry(change_id).or_default();
+                    tally.registers.extend(register.map(|register| (node_id, register)));
+                }
+            }
+            Some((node_ids, is_stored)) = attempts.next() => {
+                is_pair_stored.insert(node_ids, is_stored);
+            }
+            else => break,
         }
-        if registers.iter().all(|(&change_id, registers)| {
-            is_granted(registers, ballot) || get_undecided_group(replica, change_id).is_none()
+        for tally in tallies.values_mut() {
+            let node_ids = tally.list_grantors(ballot);
+            tally.is_certified = match node_ids.len() {
+                REPLICA_COUNT => true,
+                QUORUM_SIZE if !guard!("R19.change") => true,
+                QUORUM_SIZE => *is_pair_stored.entry(node_ids.clone()).or_insert_with(|| {
+                    let voters = Vec::from_iter(node_ids.iter().map(|node_id| positions[node_id]));
+                    attempts.push(async move {
+                        let attempt =
+                            replica.cluster.certify_votes(&voters, WitnessPolicy::Required);
+                        (node_ids, attempt.await.is_ok())
+                    });
+                    false
+                }),
+                _ => false,
+            };
+        }
+        if tallies.iter().all(|(&change_id, tally)| {
+            tally.is_certified || get_undecided_group(replica, change_id).is_none()
         }) {
             break;
         }
     }
-    registers
+    tallies
 }
 
 async fn request_votes(
@@ -184,8 +229,7 @@ async fn request_votes(
 ) -> Option<ChangeVotes> {
     let group_ids = proposals.iter().map(|&((group_id, _), _)| group_id);
     let update = replica.cluster.state().select_entries(group_ids, []);
-    let witness = replica.identity.get_witness();
-    let request = VoteOnChanges { update, witness, ballot, proposals: proposals.to_vec() };
+    let request = VoteOnChanges { update, ballot, proposals: proposals.to_vec() };
     if replica.identity.is_own_node(node_id) {
         return handle_vote_on_changes(replica, request).await;
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use qblock_protocol::message::block::Commit;
 use qblock_protocol::message::control::{DecidedChange, RecordOutcomes};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{ChangeOutcome, GroupId, NodeId};
@@ -12,7 +11,7 @@ use tokio::task::spawn_local;
 use crate::membership::MetadataChange;
 use crate::replica::Replica;
 
-/// Sends decided entries and the voters' log positions to the involved nodes, in the background.
+/// Sends decided entries to the involved nodes, in the background.
 /// A node that misses them learns the outcome from a client, a heartbeat or its own abort attempt.
 pub(super) fn publish_outcomes(
     replica: &Replica,
@@ -20,15 +19,10 @@ pub(super) fn publish_outcomes(
     involved_ids: &BTreeSet<NodeId>,
 ) {
     let update = replica.cluster.state().select_entries(group_ids.iter().copied(), []);
-    let witnesses = involved_ids.iter().filter_map(|&node_id| replica.cluster.get_witness(node_id));
-    let witnesses: Vec<_> = witnesses.chain(replica.identity.get_witness()).collect();
     for &node_id in involved_ids.iter().filter(|&&node_id| !replica.identity.is_own_node(node_id)) {
         let cluster = Rc::clone(&replica.cluster);
         let push = PushState { update: update.clone() };
-        let commit = Commit { marks: Vec::new(), witnesses: witnesses.clone() };
-        spawn_local(async move {
-            tokio::join!(biased; cluster.call_node(node_id, &commit), cluster.call_node(node_id, &push))
-        });
+        spawn_local(async move { cluster.call_node(node_id, &push).await });
     }
 }
 

@@ -2,7 +2,6 @@
 //!
 //! Each mutation here must follow `DurableLog::wait_for_space` for `MUTATIONS_PER_COMMIT` mutations.
 
-mod outvoted_records;
 mod reachability;
 mod water_marks;
 
@@ -10,7 +9,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use qblock_protocol::message::repair::Entry;
-use qblock_protocol::{Ballot, BlockKey, BlockState, GroupId, PageMask, Pages, Version};
+use qblock_protocol::{Ballot, BlockKey, BlockState, GroupId, PageMask, Pages, Version, guard};
 use qblock_quorum::Cluster;
 use qblock_store::{ReadError, Reservation, Scope, Store, WriteError};
 use tokio::task::yield_now;
@@ -100,15 +99,15 @@ impl Entries {
         let key = entry.key;
         let state = self.get_block_state(key);
         if state.ballot == entry.state.ballot {
-            if !state.is_committed && self.apply_commit_mark(key, state.ballot) {
+            // Two equal ballots are no certificate (R19).
+            let is_certified = entry.state.is_committed || !guard!("R19.partner-mark");
+            if is_certified && !state.is_committed && self.apply_commit_mark(key, state.ballot) {
                 self.counters.borrow_mut().recovered_commit_mark_count += 1;
             }
         } else if let Some((ballot, record)) = entry.get_committed_record() {
             if ballot <= state.ballot {
                 self.apply_commit_mark(key, ballot);
-            } else if self.is_reachable(key)
-                && self.check_version_order(key, ballot, record).is_ok()
-            {
+            } else if self.is_reachable(key) {
                 self.store.install_committed(
                     key,
                     ballot,

@@ -6,13 +6,15 @@ use std::mem;
 use qblock_protocol::message::repair::{
     Entry, EntryPage, FindSettledGroups, GroupHeader, ListEntries, ReadEntries, Selection,
 };
-use qblock_protocol::{Ballot, BlockKey, GroupId, NodeId, RecordKind, Revision};
-use qblock_quorum::CallError;
+use qblock_protocol::{Ballot, BlockKey, GroupId, NodeId, RecordKind, Revision, guard};
+use qblock_quorum::{CallError, VoterPosition, WitnessPolicy};
 use qblock_store::WriteError;
 use tokio::task::yield_now;
 
-use super::RepairError;
-use crate::entries::{LISTING_PAGE_SIZE, MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
+use super::{RepairError, cast_member_vote};
+use crate::entries::{
+    LISTING_PAGE_SIZE, MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT, is_floor_ballot,
+};
 use crate::replica::Replica;
 
 /// A listing of a partner's entries, which the partner serves only as a voter of `group`.
@@ -107,14 +109,47 @@ pub(crate) async fn apply_partner_listing(
     Ok(())
 }
 
-/// Takes the commit marks and newer committed records that the partner has for `keys`. Returns the
-/// ballots of its pending records.
+/// The pending records in one reply of a partner.
+pub(crate) struct PendingRecords {
+    partner: VoterPosition,
+    pub ballots: Vec<(BlockKey, Ballot)>,
+}
+
+/// Marks the records that are pending under the same ballot on the partner and on this node, once
+/// both positions are stored (R19).
+pub(crate) async fn recover_marks(replica: &Replica, records: &PendingRecords) -> Option<()> {
+    let is_shared = |&(key, ballot): &(BlockKey, Ballot)| {
+        let state = replica.store.get_state(key);
+        !is_floor_ballot(ballot) && state.is_some_and(|it| it.ballot == ballot && !it.is_committed)
+    };
+    let ballots = Vec::from_iter(records.ballots.iter().copied().filter(is_shared));
+    if ballots.is_empty() {
+        return None;
+    }
+    let vote = cast_member_vote(replica).await?;
+    let voters = [VoterPosition::from_vote(vote.value, &vote), records.partner];
+    if guard!("R19.recovered-mark") {
+        replica.cluster.certify_votes(&voters, WitnessPolicy::Required).await.ok()?;
+    }
+    for ballots in ballots.chunks(MUTATION_BATCH_SIZE) {
+        replica.log.wait_for_space(ballots.len() * MUTATIONS_PER_COMMIT, 0).await;
+        for &(key, ballot) in ballots.iter().filter(|&pending| is_shared(pending)) {
+            let is_marked = replica.entries.apply_commit_mark(key, ballot);
+            replica.counters.borrow_mut().recovered_commit_mark_count += u64::from(is_marked);
+        }
+        yield_now().await;
+    }
+    Some(())
+}
+
+/// Takes the commit marks and newer committed records that the partner has for `keys`. Returns its
+/// pending records.
 pub(crate) async fn synchronize_keys(
     replica: &Replica,
     partner_id: NodeId,
     keys: &[BlockKey],
-) -> Result<Vec<(BlockKey, Ballot)>, CallError> {
-    let mut pending_ballots = Vec::new();
+) -> Result<Vec<PendingRecords>, CallError> {
+    let mut pending_records = Vec::new();
     for keys in keys.chunks(LISTING_PAGE_SIZE) {
         let keys = (keys.iter())
             .filter_map(|&key| {
@@ -128,6 +163,7 @@ pub(crate) async fn synchronize_keys(
         let reply_count = replica.comparisons.borrow().reply_count();
         let reply = replica.cluster.call_node(partner_id, &request).await?;
         replica.cluster.merge_state(reply.update);
+        let mut ballots = Vec::new();
         for entries in reply.entries.chunks(MUTATION_BATCH_SIZE) {
             replica.log.wait_for_space(entries.len() * MUTATIONS_PER_COMMIT, 0).await;
             for &(ref entry, group_epoch) in entries {
@@ -136,13 +172,15 @@ pub(crate) async fn synchronize_keys(
                     && !may_be_purged(replica, entry, reply_count)
                 {
                     replica.entries.repair_entry(entry);
-                    pending_ballots.extend(
+                    ballots.extend(
                         (!entry.state.is_committed).then_some((entry.key, entry.state.ballot)),
                     );
                 }
             }
             yield_now().await;
         }
+        let partner = reply.vote.map(|vote| VoterPosition::from_vote(vote.value, &vote));
+        pending_records.extend(partner.map(|partner| PendingRecords { partner, ballots }));
     }
-    Ok(pending_ballots)
+    Ok(pending_records)
 }

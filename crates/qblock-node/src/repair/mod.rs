@@ -23,10 +23,11 @@ use qblock_store::WriteError;
 pub(crate) use self::digests::{find_different_buckets, run_digest_comparison};
 pub(crate) use self::hints::HintSender;
 pub(crate) use self::listing::{
-    EntryPager, apply_partner_listing, find_settled_groups, synchronize_keys,
+    EntryPager, apply_partner_listing, find_settled_groups, recover_marks, synchronize_keys,
 };
 pub(crate) use self::payload::PayloadRepairer;
 pub(crate) use self::scrub::{ScrubCursor, run_scrub};
+pub(crate) use self::source::cast_member_vote;
 use crate::replica::Replica;
 use crate::route::bind_handler;
 

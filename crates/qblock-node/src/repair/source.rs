@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use qblock_protocol::message::block::VoteError;
+use qblock_protocol::message::block::{Vote, VoteError};
 use qblock_protocol::message::repair::{
     CompareDigests, DigestComparison, DigestReply, EntryPage, EntryReply, FindSettledGroups,
     GroupHeader, ListEntries, ReadEntries, Selection, SettledGroups,
 };
-use qblock_protocol::{GroupId, Revision, StateUpdate};
+use qblock_protocol::{GroupId, Member, Revision, StateUpdate};
 use qblock_store::Scope;
 
 use crate::entries::LISTING_PAGE_SIZE;
@@ -108,8 +108,16 @@ pub(super) async fn handle_read_entries(replica: &Replica, request: ReadEntries)
         }
     }
     let update = create_update(replica, request.known_revision, refused_ids);
-    replica.log.wait_until_all_durable().await;
-    EntryReply { update, entries }
+    let vote = cast_member_vote(replica).await;
+    EntryReply { update, entries, vote }
+}
+
+/// Waits until all present state is durable, and returns the position that a certificate for it must
+/// store (R19). Returns `None` if the node has no incarnation, or has lost it meanwhile.
+pub(crate) async fn cast_member_vote(replica: &Replica) -> Option<Vote<Member>> {
+    let member = replica.identity.get_member();
+    let vote = replica.voter.cast_vote(replica.store.get_latest_sequence(), member?).await;
+    (replica.identity.get_member() == member).then_some(vote)
 }
 
 /// Adds the refused groups, whose epochs can rise by a decision that has no revision yet.

@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use qblock_protocol::message::block::{
-    Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitDurably, CommitMark,
-    Prepare, Proposal, VoteError, VoteHeader, WriteReply,
+    Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitMark, Prepare, Proposal,
+    VoteError, VoteHeader, WriteReply,
 };
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry};
 use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError, WrittenBlocks};
@@ -181,11 +181,6 @@ async fn write_blocks_ahead(
 
 pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
     let acceptor = &session.acceptor;
-    for witness in request.witnesses {
-        if acceptor.cluster.state().get_node(witness.member.node_id).is_some() {
-            acceptor.cluster.record_witness(witness);
-        }
-    }
     for marks in request.marks.chunks(MUTATION_BATCH_SIZE) {
         acceptor.log.queue_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
         let mut late_marks = Vec::new();
@@ -200,29 +195,6 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
             join_all(late_marks).await;
         }
     }
-}
-
-pub(super) async fn handle_commit_durably(
-    session: Rc<Session>,
-    request: CommitDurably,
-) -> Result<Vec<CommitMark>, VoteError> {
-    let (acceptor, mut marks) = (&session.acceptor, request.0.marks.clone());
-    handle_commit(Rc::clone(&session), request.0).await;
-    marks.retain(|&CommitMark { key, ballot, .. }| {
-        let state = acceptor.cluster.state();
-        let is_needed = match state.get_volume(key.volume_id) {
-            Some(volume) => acceptor.entries.is_reachable_in(volume, key),
-            None => !state.is_volume_deleted(key.volume_id),
-        };
-        is_needed
-            && acceptor.store.get_committed_record(key).is_none_or(|(stored, _)| stored < ballot)
-    });
-    let voter = &acceptor.voter;
-    if marks.iter().any(|mark| voter.get_voting_group(voter.compute_group_id(mark.key)).is_none()) {
-        return Err(VoteError::Abstained);
-    }
-    acceptor.log.sync_marks().await;
-    Ok(marks)
 }
 
 async fn apply_mark_after_accept(acceptor: &Acceptor, mark: &CommitMark) {
@@ -345,7 +317,6 @@ impl Acceptance<'_> {
         let acceptor = &*self.session.acceptor;
         let Proposal { key, ballot, record, .. } = *proposal;
         let state = check_ballot(acceptor, volume, key, ballot)?;
-        acceptor.entries.check_version_order(key, ballot, record)?;
         // A write-back adds no unreplicated version: its content, if any, comes from another member.
         if matches!(self.admission, Admission::WriteBack(_) | Admission::Repair)
             && (matches!(proposal.content, Content::Block(_))

@@ -56,7 +56,6 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route_with_responder(bind_vote_handler(accept::handle_prepare))
         .route_with_responder(bind_vote_handler(accept::handle_accept))
         .route(accept::handle_commit)
-        .route(accept::handle_commit_durably)
         .route(stage::handle_stage)
         .route(stage::handle_release)
         .route(stage::handle_release_expired_slots)

@@ -93,7 +93,7 @@ fn resolves_absent_record_under_floor_ballot_despite_commit_mark() {
         cluster.send_accept(0, admission, &proposal).await.unwrap();
 
         let marks = vec![CommitMark { key, ballot, missed_by: None, is_stored_by_all: false }];
-        cluster.connection(0).call(&Commit { marks, witnesses: Vec::new() }).await.unwrap();
+        cluster.connection(0).call(&Commit { marks }).await.unwrap();
 
         let is_resolved = |index| {
             let state = cluster.node(index).store().get_state(key);

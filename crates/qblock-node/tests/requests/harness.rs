@@ -290,7 +290,7 @@ impl TestCluster {
                 missed_by: None,
                 is_stored_by_all: indexes == ALL_NODES,
             };
-            let commit = Commit { marks: vec![mark], witnesses: Vec::new() };
+            let commit = Commit { marks: vec![mark] };
             for &index in indexes {
                 self.send_accept(index, Admission::Unreserved, &proposal).await.unwrap();
             }

@@ -12,7 +12,7 @@ use super::demand::{
 };
 use super::pending_limit::LimitSuspension;
 use super::position::WitnessIds;
-use super::session::{LogPosition, Witness};
+use super::session::LogPosition;
 use crate::{
     AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEpoch,
     GroupId, LayerId, Method, NodeId, PageMask, Pages, Record, SignedUpdate, StripeIndex, Version,
@@ -37,7 +37,6 @@ define_methods! {
     27: ReadCommitted => VoteResult<ReadReply>, [Admin, Node, Gateway], describe_committed_read;
     29: ReleaseExpiredSlots => (), [Admin, Gateway];
     30: PollDiscardQueue => bool, [Admin, Gateway];
-    35: CommitDurably => Result<Vec<CommitMark>, VoteError>, [Admin, Gateway];
 }
 
 /// The state under which a request was made.
@@ -443,7 +442,7 @@ pub struct Release {
     pub versions: Vec<(BlockKey, Version)>,
 }
 
-/// States that a majority accepted a record for `key` under `ballot`. True in every group epoch.
+/// States that the record of `key` under `ballot` has a certificate (R19). True in every group epoch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CommitMark {
     pub key: BlockKey,
@@ -458,15 +457,7 @@ pub struct CommitMark {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Commit {
     pub marks: Vec<CommitMark>,
-    /// Latest positions of the other members of the marked groups.
-    pub witnesses: Vec<Witness>,
 }
-
-/// Like [`Commit`], but these marks and all earlier ones are durable when the node replies.
-/// The reply lists each mark whose reachable key has no committed record at or above its ballot,
-/// or is `Abstained` if the node cannot vote in the resolution of such a key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommitDurably(pub Commit);
 
 /// Asks a member to raise its absence floor for the volume and group to `header.attach_epoch` (R5).
 ///

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::block::Vote;
 use super::control::SpaceReport;
 use super::demand::{describe_block_fetch, describe_unverified_read};
 use super::session::Witness;
@@ -195,8 +196,6 @@ impl DecisionRegister {
 pub struct VoteOnChanges {
     /// The sender's entries for the groups.
     pub update: StateUpdate,
-    /// The sender's position. For an activation it covers all that the sender has copied.
-    pub witness: Option<Witness>,
     pub ballot: DecisionBallot,
     pub proposals: Vec<(ChangeId, Option<ChangeOutcome>)>,
 }
@@ -204,7 +203,7 @@ pub struct VoteOnChanges {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeVotes {
     /// The voter, with a position at which `registers` are durable.
-    pub witness: Witness,
+    pub vote: Vote<Member>,
     /// The register after each proposal, in order; `None` if the node does not vote on it. A vote
     /// was granted if the promise equals the request's ballot.
     pub registers: Vec<Option<DecisionRegister>>,

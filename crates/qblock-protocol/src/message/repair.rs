@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::block::VoteError;
+use super::block::{Vote, VoteError};
 use crate::{
-    AttachEpoch, Ballot, BlockKey, BlockState, GroupEpoch, GroupId, NodeId, Record, Revision,
-    StateUpdate, VolumeId, define_methods,
+    AttachEpoch, Ballot, BlockKey, BlockState, GroupEpoch, GroupId, Member, NodeId, Record,
+    Revision, StateUpdate, VolumeId, define_methods,
 };
 
 define_methods! {
@@ -136,6 +136,8 @@ pub struct EntryReply {
     pub update: StateUpdate,
     /// Leaves out the keys without an entry and those of refused groups.
     pub entries: Vec<(Entry, GroupEpoch)>,
+    /// The node, with a position that covers `entries`; `None` if it has no incarnation.
+    pub vote: Option<Vote<Member>>,
 }
 
 /// Names keys whose commit marks say that the receiver missed a write. The receiver reads them from

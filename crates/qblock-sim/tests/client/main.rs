@@ -3,6 +3,7 @@
 mod admin;
 mod allocation;
 mod attachment;
+mod certificates;
 mod discard_space;
 mod fencing;
 mod flatten;
@@ -23,6 +24,5 @@ mod requests;
 mod space;
 mod stalls;
 mod support;
-mod two_votes;
 mod write_back;
 mod write_deadline;
