@@ -1,4 +1,4 @@
-//! The rules by which a reader evaluates the members' replies (R4, R5, R19).
+//! The rules by which a reader evaluates the members' replies (R4, R5, R20).
 
 use smallvec::SmallVec;
 
@@ -15,7 +15,7 @@ pub struct Tally {
     pub highest: BlockState,
     /// Number of members that reported that ballot.
     pub ballot_count: usize,
-    /// Whether a commit mark or three reports prove a certificate for that ballot (R19).
+    /// Whether a commit mark or three reports prove a certificate for that ballot (R20).
     pub is_committed: bool,
     /// Whether a majority has accepted the record under that ballot or an earlier one. Its write may
     /// then have been acknowledged, although no member has the mark.
@@ -44,7 +44,7 @@ impl Tally {
             highest,
             ballot_count,
             is_committed: highest.is_committed
-                || ballot_count >= guard!("R19.read", REPLICA_COUNT, else QUORUM_SIZE),
+                || ballot_count >= guard!("R20.read", REPLICA_COUNT, else QUORUM_SIZE),
             is_version_committed,
             is_replicated: is_version_committed
                 || states.iter().any(|state| state.ballot == highest.ballot && state.is_replicated),
@@ -137,7 +137,7 @@ pub fn decide_read_step(
 ) -> ReadDecision {
     let mut absence_voter_mask = 0;
     let step = find_read_step(volume, top_layer_id, reports, &mut absence_voter_mask);
-    ReadDecision { step, absence_voter_mask: guard!("R19.absence", absence_voter_mask, else 0) }
+    ReadDecision { step, absence_voter_mask: guard!("R20.absence", absence_voter_mask, else 0) }
 }
 
 fn find_read_step(

@@ -1,4 +1,4 @@
-//! The certificate that every decision needs: three votes, or two whose positions are stored (R19).
+//! The certificate that every decision needs: three votes, or two whose positions are stored (R20).
 //!
 //! A voter whose machine is restored from an image forgets its vote. With three votes, every majority
 //! still has a holder. With two, the stored position exposes the rollback before the node votes again.
@@ -74,7 +74,7 @@ impl Cluster {
         policy: WitnessPolicy,
     ) -> Result<Certificate, CertificateError> {
         let store_on_witnesses = async |voter: &VoterPosition| match policy {
-            WitnessPolicy::IfResponsive if guard!("R19.read-without-witnesses") => {
+            WitnessPolicy::IfResponsive if guard!("R20.read-without-witnesses") => {
                 Ok(self.try_store_on_witnesses(voter).await)
             }
             _ => self.store_on_witnesses(voter).await.map(|()| true),
@@ -97,8 +97,8 @@ impl Cluster {
         for voter in voters {
             for holder in voters {
                 let is_needed = match holder.member == voter.member {
-                    true => guard!("R19.witness-file"),
-                    false => guard!("R19.other-voter"),
+                    true => guard!("R20.witness-file"),
+                    false => guard!("R20.other-voter"),
                 };
                 if is_needed {
                     calls.push(self.store_position(holder.member.node_id, voter.to_witness()));
@@ -116,7 +116,7 @@ impl Cluster {
         self: &Rc<Self>,
         voter: &VoterPosition,
     ) -> Result<(), CertificateError> {
-        if voter.witness_ids.is_empty() || !guard!("R19.witnesses") {
+        if voter.witness_ids.is_empty() || !guard!("R20.witnesses") {
             return Ok(());
         }
         let hedge_delay = self.get_hedge_delay();
@@ -124,7 +124,7 @@ impl Cluster {
         node_ids.sort_by_key(|&node_id| {
             self.is_node_suspected(node_id) || self.get_holder_silence(node_id) > hedge_delay
         });
-        let mut missing_count = guard!("R19.witness-majority", node_ids.len() / 2 + 1, else 1);
+        let mut missing_count = guard!("R20.witness-majority", node_ids.len() / 2 + 1, else 1);
         let mut remaining_ids = node_ids.into_iter();
         let store_position = |node_id| self.store_position(node_id, voter.to_witness());
         let mut calls: FuturesUnordered<_> =
@@ -169,6 +169,6 @@ impl Cluster {
         // A node that owed a reply long before this decision is unlikely to send this one soon.
         let silence_start_time = connection.rpc().get_flow_status().silence_start_time;
         let is_silent = silence_start_time.is_some_and(|time| time + max_delay < start_time);
-        (!is_silent && guard!("R19.third-vote-delay")).then_some(deadline)
+        (!is_silent && guard!("R20.third-vote-delay")).then_some(deadline)
     }
 }

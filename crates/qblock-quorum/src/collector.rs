@@ -279,7 +279,7 @@ impl<T> Votes<T> {
     }
 
     /// Like [`Self::collect_majority`], and then obtains the third vote or stores the positions of the
-    /// first two (R19). Call it directly after sending the requests.
+    /// first two (R20). Call it directly after sending the requests.
     ///
     /// The caller must evaluate all returned votes, because the certificate holds for no part of them.
     pub(crate) async fn collect_certificate<U>(
@@ -312,7 +312,7 @@ impl<T> Votes<T> {
                 }
             }
         }
-        granted.extend(third.filter(|_| guard!("R19.third-reply")));
+        granted.extend(third.filter(|_| guard!("R20.third-reply")));
         Ok((granted, Certificate::Complete))
     }
 

@@ -31,7 +31,7 @@ pub struct ControllersUnavailable {
     pub refusal: Option<Refusal>,
 }
 
-/// The reason why `holder_id` has not stored the log position of `voter_id` (R19).
+/// The reason why `holder_id` has not stored the log position of `voter_id` (R20).
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum CertificateError {
     #[error("node_id={holder_id} did not store the position of node_id={voter_id}: {source}")]

@@ -1,4 +1,4 @@
-//! Batches the positions that one thread asks each node to store (R19).
+//! Batches the positions that one thread asks each node to store (R20).
 //!
 //! Each node has one `StorePositions` in flight. The next one carries the latest position of each
 //! voter, so the number of messages and syncs does not grow with the number of writes.

@@ -1,4 +1,4 @@
-//! Quorum reads of the blocks of one stripe (R4, R5, R19).
+//! Quorum reads of the blocks of one stripe (R4, R5, R20).
 
 use std::future::poll_fn;
 use std::rc::Rc;

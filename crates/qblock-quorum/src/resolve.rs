@@ -110,7 +110,7 @@ impl Cluster {
             votes.add_request(voter, Prepare { header, key, ballot, stored_epoch });
         }
         let policy = context.witness_policy;
-        let states = match guard!("R19.prepare") {
+        let states = match guard!("R20.prepare") {
             true => votes.collect_certificate(key, policy, |result| result).await.map(|it| it.0),
             false => votes.collect_majority(key, |result| result).await,
         };
@@ -182,7 +182,7 @@ impl Cluster {
                 }
                 result
             };
-            if !guard!("R19.write-back") {
+            if !guard!("R20.write-back") {
                 return votes
                     .collect_majority(key, get_result)
                     .await
@@ -208,7 +208,7 @@ impl Cluster {
             }
             result => result.expect("only a write-back that needs a slot stops waiting")?,
         };
-        if certificate == Certificate::Complete || !guard!("R19.mark-needs-witnesses") {
+        if certificate == Certificate::Complete || !guard!("R20.mark-needs-witnesses") {
             for voter in context.group.iter_voters() {
                 let mark = CommitMark { key, ballot, missed_by: None, is_stored_by_all: false };
                 self.queue_commit_mark(voter.node_id, mark);

@@ -2,7 +2,7 @@
 //!
 //! A block that no member of a majority lists has no committed payload. After an unclean detach it
 //! must also be unable to gain one from the dead writer (R5): either all three members omit it, or
-//! two members omit it after raising their absence floors, with a certificate (R19).
+//! two members omit it after raising their absence floors, with a certificate (R20).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -204,7 +204,7 @@ impl Listing<'_> {
     async fn certify_floors(&mut self) -> Result<(), QuorumError> {
         let cluster = &self.reader.context.cluster;
         let groups =
-            mem::take(&mut self.floor_voters).into_iter().filter(|_| guard!("R19.listing"));
+            mem::take(&mut self.floor_voters).into_iter().filter(|_| guard!("R20.listing"));
         let attempts = groups.map(async |(group_id, voters)| {
             Some((
                 group_id,

@@ -1,4 +1,4 @@
-//! The step from a round's second vote to its certificate (R19).
+//! The step from a round's second vote to its certificate (R20).
 //!
 //! A healthy round only waits for its third vote, which needs no allocation and no task.
 
@@ -45,7 +45,7 @@ impl Certification {
 impl Round {
     /// Returns the blocks that have three votes, or two whose positions are stored.
     pub fn get_certified_mask(&self) -> BlockMask {
-        if !guard!("R19.write") {
+        if !guard!("R20.write") {
             return self.get_quorum_mask();
         }
         let unanimous_mask = match self.voters.len() {
@@ -97,7 +97,7 @@ impl Round {
         let voters = self.voters.iter().filter(|voter| voter.accepted_mask & block_mask != 0);
         let voters = Vec::from_iter(voters.map(|voter| self.votes.get_position(voter.member)));
         let cluster = Rc::clone(&self.context.cluster);
-        let policy = guard!("R19.write-needs-witnesses", WitnessPolicy::Required, else WitnessPolicy::IfResponsive);
+        let policy = guard!("R20.write-needs-witnesses", WitnessPolicy::Required, else WitnessPolicy::IfResponsive);
         let future = async move { cluster.certify_votes(&voters, policy).await };
         Status::Storing(block_mask, future.boxed_local())
     }

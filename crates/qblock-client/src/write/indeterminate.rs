@@ -46,7 +46,7 @@ impl VolumeState {
         let is_unresolved =
             || self.unresolved_writes.borrow().get(&key.block_index) == Some(&(key, ballot));
         let mut backoff = self.context.create_backoff(self.context.compute_deadline());
-        // Reads wait for this too. A write then obtains a certificate of its own (R19).
+        // Reads wait for this too. A write then obtains a certificate of its own (R20).
         let policy = WitnessPolicy::IfResponsive;
         // A later attach epoch follows an unclean detach, after which every read is stable.
         while is_unresolved()

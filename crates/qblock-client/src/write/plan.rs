@@ -161,7 +161,7 @@ impl VolumeState {
 
     /// Reads the records of the edited blocks, and of the stripe's other uncached blocks that no
     /// batch is writing. The read is stable (R5). It needs the witnesses, because a patch marks its base
-    /// and zeros over zeros send no accept (R19).
+    /// and zeros over zeros send no accept (R20).
     async fn read_bases(
         &self,
         attachment: &Attachment,
@@ -185,7 +185,7 @@ impl VolumeState {
             .collect();
         self.context.counters.borrow_mut().version_read_count += 1;
         let cluster = &self.context.cluster;
-        let policy = guard!("R19.base-needs-witnesses", WitnessPolicy::Required, else WitnessPolicy::IfResponsive);
+        let policy = guard!("R20.base-needs-witnesses", WitnessPolicy::Required, else WitnessPolicy::IfResponsive);
         let read = cluster.read_with_policy(self.volume_id, ReadTarget::Head, &queries, policy);
         for value in read.await?.blocks {
             let BlockValue { key, ballot, record: Record { version, kind }, .. } = value;

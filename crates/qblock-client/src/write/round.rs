@@ -1,4 +1,4 @@
-//! One stripe's write under one group epoch: the calls to its voters and their tally (R6, R15, R19).
+//! One stripe's write under one group epoch: the calls to its voters and their tally (R6, R15, R20).
 
 use std::mem;
 use std::rc::Rc;

@@ -1,6 +1,6 @@
 //! The Paxos register on the old replica set that decides whether a change is activated or aborted.
 //!
-//! Each phase needs a certificate (R19).
+//! Each phase needs a certificate (R20).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -199,7 +199,7 @@ async fn collect_votes(
             let node_ids = tally.list_grantors(ballot);
             tally.is_certified = match node_ids.len() {
                 REPLICA_COUNT => true,
-                QUORUM_SIZE if !guard!("R19.change") => true,
+                QUORUM_SIZE if !guard!("R20.change") => true,
                 QUORUM_SIZE => *is_pair_stored.entry(node_ids.clone()).or_insert_with(|| {
                     let voters = Vec::from_iter(node_ids.iter().map(|node_id| positions[node_id]));
                     attempts.push(async move {

@@ -99,8 +99,8 @@ impl Entries {
         let key = entry.key;
         let state = self.get_block_state(key);
         if state.ballot == entry.state.ballot {
-            // Two equal ballots are no certificate (R19).
-            let is_certified = entry.state.is_committed || !guard!("R19.partner-mark");
+            // Two equal ballots are no certificate (R20).
+            let is_certified = entry.state.is_committed || !guard!("R20.partner-mark");
             if is_certified && !state.is_committed && self.apply_commit_mark(key, state.ballot) {
                 self.counters.borrow_mut().recovered_commit_mark_count += 1;
             }

@@ -116,7 +116,7 @@ pub(crate) struct PendingRecords {
 }
 
 /// Marks the records that are pending under the same ballot on the partner and on this node, once
-/// both positions are stored (R19).
+/// both positions are stored (R20).
 pub(crate) async fn recover_marks(replica: &Replica, records: &PendingRecords) -> Option<()> {
     let is_shared = |&(key, ballot): &(BlockKey, Ballot)| {
         let state = replica.store.get_state(key);
@@ -128,7 +128,7 @@ pub(crate) async fn recover_marks(replica: &Replica, records: &PendingRecords) -
     }
     let vote = cast_member_vote(replica).await?;
     let voters = [VoterPosition::from_vote(vote.value, &vote), records.partner];
-    if guard!("R19.recovered-mark") {
+    if guard!("R20.recovered-mark") {
         replica.cluster.certify_votes(&voters, WitnessPolicy::Required).await.ok()?;
     }
     for ballots in ballots.chunks(MUTATION_BATCH_SIZE) {

@@ -113,7 +113,7 @@ pub(super) async fn handle_read_entries(replica: &Replica, request: ReadEntries)
 }
 
 /// Waits until all present state is durable, and returns the position that a certificate for it must
-/// store (R19). Returns `None` if the node has no incarnation, or has lost it meanwhile.
+/// store (R20). Returns `None` if the node has no incarnation, or has lost it meanwhile.
 pub(crate) async fn cast_member_vote(replica: &Replica) -> Option<Vote<Member>> {
     let member = replica.identity.get_member();
     let vote = replica.voter.cast_vote(replica.store.get_latest_sequence(), member?).await;

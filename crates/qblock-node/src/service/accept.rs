@@ -5,7 +5,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitMark, Prepare, Proposal,
-    VoteError, VoteHeader, WriteReply,
+    VoteHeader, WriteReply,
 };
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry};
 use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError, WrittenBlocks};

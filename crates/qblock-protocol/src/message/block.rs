@@ -442,7 +442,7 @@ pub struct Release {
     pub versions: Vec<(BlockKey, Version)>,
 }
 
-/// States that the record of `key` under `ballot` has a certificate (R19). True in every group epoch.
+/// States that the record of `key` under `ballot` has a certificate (R20). True in every group epoch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CommitMark {
     pub key: BlockKey,

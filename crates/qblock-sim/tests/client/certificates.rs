@@ -1,4 +1,4 @@
-//! Every decision needs three votes, or two whose positions are stored (R19).
+//! Every decision needs three votes, or two whose positions are stored (R20).
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
