@@ -139,11 +139,6 @@ impl DurableLog {
         suspend_on_error(self.store.flush().await).await;
     }
 
-    /// Like [`Self::wait_until_marks_durable`], without the second sync that proves the first.
-    pub async fn sync_marks(&self) {
-        suspend_on_error(self.store.sync_log().await).await;
-    }
-
     /// Calls `Store::verify_log`, and replaces a damaged snapshot of the journal from memory.
     pub async fn verify_metadata(&self) {
         suspend_on_error(self.store.verify_log().await).await;

@@ -65,13 +65,6 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(replica, confirmation::handle_confirm_start))
 }
 
-pub(crate) fn record_witness(
-    replica: &Replica,
-    witness: qblock_protocol::message::session::Witness,
-) {
-    store_position(replica, witness);
-}
-
 /// Repeats a call whose request or reply may have been lost. Returns `None` if the call fails.
 pub(crate) async fn retry_on_timeout<T, E, F: Future<Output = Result<T, E>>>(
     replica: &Replica,

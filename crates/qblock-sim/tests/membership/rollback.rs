@@ -3,19 +3,17 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join;
 use qblock_client::ClientConfig;
 use qblock_protocol::BLOCK_BYTES;
-use qblock_protocol::message::block::{Accept, Commit, Prepare, Read};
+use qblock_protocol::message::block::{Commit, Prepare, Read};
 use qblock_protocol::message::change::{CompareWitnesses, ListRecentEntries, OfferGroups};
 use qblock_protocol::message::control::{FetchWitnesses, Heartbeat, NodeCommand, RegisterNode};
 use qblock_protocol::message::repair::CompareDigests;
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::message::session::{Hello, ReportWitnesses};
 use qblock_protocol::timeouts::WITNESS_TIMEOUT;
-use qblock_quorum::ClusterConfig;
 use qblock_sim::{Cluster, ClusterOptions, Message, RollbackKind, RuleAction};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::support::{
     GROUP_ID, OBSERVATION_PERIOD, READER, Roles, VOLUME, WRITER, create_volume_and_assign_roles,
@@ -86,32 +84,6 @@ fn waits_for_witnesses_after_its_own_pause() {
         wait_for_detection(&cluster).await;
     });
     assert_eq!(report.undetected_rollback, None);
-}
-
-#[test]
-fn relays_witness_of_write_whose_third_member_answers_only_another_write() {
-    Cluster::run(ClusterOptions::default(), async |cluster| {
-        let roles = create_volume_and_assign_roles(&cluster).await;
-        for block_index in 0..2 {
-            write_block(&cluster, block_index).await;
-        }
-        cluster.wait_until_healed().await;
-        let latency = Duration::from_millis(5);
-        cluster.get_disk(&roles.leaving).set_latency(latency..=latency);
-        cluster.network().add_rule(RuleAction::Hold, move |message| {
-            let accept = message.decode_request::<Accept>();
-            message.is_to(&roles.leaving)
-                && accept.is_some_and(|accept| accept.proposals[0].key.block_index.get() == 0)
-        });
-
-        join(write_block(&cluster, 0), write_block(&cluster, 1)).await;
-
-        let commit = cluster.network().wait_for_message(move |message| {
-            message.is_to(&roles.second) && message.is_request::<Commit>()
-        });
-        let commit = timeout(2 * ClusterConfig::default().commit_delay, commit).await.unwrap();
-        assert_eq!(commit.decode_request::<Commit>().unwrap().witnesses.len(), 2);
-    });
 }
 
 #[test]

@@ -57,7 +57,6 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     block: ReadCommitted;
     session: CloseLostAnnouncements;
     block: ReleaseExpiredSlots, PollDiscardQueue;
-    block: CommitDurably;
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools, ProbeControllerDisk,
