@@ -55,6 +55,16 @@ impl Cluster {
         revision
     }
 
+    /// Returns the signed updates that contain the cached entries of `volume_ids`.
+    pub fn select_volume_proofs(&self, volume_ids: &[VolumeId]) -> Vec<SignedUpdate> {
+        self.proofs.borrow().select_updates(volume_ids.iter().copied().map(EntryId::Volume))
+    }
+
+    /// Returns whether this process has a gateway's certificate.
+    pub fn is_gateway(&self) -> bool {
+        self.network.is_gateway()
+    }
+
     /// Fetches the whole state after a random delay, if the proofs take too much memory. All
     /// clients receive the same updates, so they reach that point together.
     pub fn schedule_proof_renewal(self: &Rc<Self>) {

@@ -1,5 +1,6 @@
 //! Fetching the cluster state from the controllers or, without them, from the nodes.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -45,6 +46,37 @@ impl Cluster {
             None => from_controllers.await?,
         }
         if self.state().group_count() > 0 { Ok(()) } else { Err(node_error) }
+    }
+
+    /// Like [`Self::refresh_state_from_all`], and fails unless a majority of some group replies. The cached
+    /// state then includes every change that all groups have stored, such as a name's release (W5).
+    pub async fn refresh_state_from_majority(self: &Rc<Self>) -> Result<(), CallError> {
+        self.refresh_state_from_all().await?;
+        let request = &FetchState { known_revision: self.state().revision() };
+        let mut calls: FuturesUnordered<_> = (self.state().iter_nodes())
+            .filter(|node| node.mode != NodeMode::Removed)
+            .map(|node| node.node_id)
+            .map(async |node_id| (node_id, self.call_node(node_id, request).await))
+            .collect();
+        let mut error = RpcError::from_close_reason("no node is known").into();
+        let mut node_ids = BTreeSet::new();
+        while let Some((node_id, result)) = calls.next().await {
+            match result {
+                Ok(update) => {
+                    self.merge_signed_state(update);
+                    node_ids.insert(node_id);
+                    if self.state().iter_groups().any(|(_, group)| {
+                        let members = group.members.iter();
+                        members.filter(|member| node_ids.contains(&member.node_id)).count()
+                            >= QUORUM_SIZE
+                    }) {
+                        return Ok(());
+                    }
+                }
+                Err(call_error) => error = call_error,
+            }
+        }
+        Err(error)
     }
 
     /// Merges the state of every reachable node. A node stores a volume's entry before any of its

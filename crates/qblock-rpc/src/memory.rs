@@ -50,6 +50,10 @@ impl Endpoint {
 }
 
 impl Network for Endpoint {
+    fn is_gateway(&self) -> bool {
+        self.identity.role == Role::Gateway
+    }
+
     fn connect(
         &self,
         address: &str,

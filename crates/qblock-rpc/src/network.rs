@@ -29,6 +29,11 @@ pub trait Network {
     /// Listens on `address` (`host:port`) until the listener is dropped.
     fn listen(&self, address: &str) -> Result<Box<dyn Listener>, RpcError>;
 
+    /// Returns whether this process has a gateway's certificate.
+    fn is_gateway(&self) -> bool {
+        false
+    }
+
     /// Returns a proof that this process sent `message`, or `None` if the network has no proofs.
     fn sign_message(&self, _message: &[u8]) -> Option<Vec<u8>> {
         None

@@ -131,6 +131,10 @@ impl TcpNetwork {
 }
 
 impl Network for TcpNetwork {
+    fn is_gateway(&self) -> bool {
+        self.tls.borrow().role == Role::Gateway
+    }
+
     fn connect(
         &self,
         address: &str,

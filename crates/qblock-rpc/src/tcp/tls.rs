@@ -29,6 +29,7 @@ pub(super) struct TlsConfigurations {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     pub(super) signer: MessageSigner,
+    pub(super) role: Role,
 }
 
 impl TlsConfigurations {
@@ -72,6 +73,7 @@ impl TlsConfigurations {
         (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
 
         Ok(Self {
+            role: credentials.parse_certificate()?.identity.role,
             credentials_directory: credentials_directory.into(),
             credentials,
             last_read_time: Instant::now(),

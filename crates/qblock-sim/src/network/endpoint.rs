@@ -97,6 +97,10 @@ impl Endpoint {
 }
 
 impl Network for Endpoint {
+    fn is_gateway(&self) -> bool {
+        self.host.identity.role == Role::Gateway
+    }
+
     fn connect(
         &self,
         address: &str,

@@ -63,6 +63,10 @@ struct RecordingLink {
 }
 
 impl Network for RecordingNetwork {
+    fn is_gateway(&self) -> bool {
+        self.endpoint.is_gateway()
+    }
+
     fn connect(
         &self,
         address: &str,
