@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use qblock_client::admin::{Admin, NodeState, NodeSummary};
+use qblock_client::admin::{Admin, AdminError, NodeState, NodeSummary};
 use qblock_protocol::Role;
+use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_rpc::Connection;
 use tokio::io::AsyncReadExt;
@@ -28,7 +29,8 @@ impl LocalCluster {
         Ok(!wait_until(has_stopped_process, EXIT_TIMEOUT).await)
     }
 
-    /// Starts all stopped processes and returns once I/O works. On failure, stops them again.
+    /// Starts all stopped processes and returns once I/O works, or the controllers report that they have
+    /// lost state. On failure, stops them again.
     pub async fn start_all(&self) -> Result<()> {
         let mut started = BTreeSet::new();
         let result = async {
@@ -98,6 +100,13 @@ impl LocalCluster {
             let exited = self.spawn_stopped(&processes, started).await?;
             let is_late = Instant::now() >= catch_up_deadline;
             let readiness = check_storage(&admin, &exited, is_late).await;
+            if readiness.as_ref().is_err_and(is_state_lost) {
+                // Only the operator's rebuild ends this, and it needs the running processes.
+                for process in processes.iter().filter(|process| process.is_running()) {
+                    self.wait_until_listening(process).await?;
+                }
+                return Ok(Ok(()));
+            }
             let has_lost_majority = [Role::Controller, Role::Node].into_iter().any(|role| {
                 let exited_count = exited.iter().filter(|process| process.role() == role).count();
                 2 * exited_count > processes.iter().filter(|process| process.role() == role).count()
@@ -171,6 +180,10 @@ async fn check_storage(admin: &Admin, exited: &[&LocalProcess], is_late: bool) -
         status.reasons.join("; ")
     );
     Ok(())
+}
+
+fn is_state_lost(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(AdminError::Refused(ControlError::StateLost { .. })))
 }
 
 /// Repeats `check` while its inner result is an error. An outer error ends the wait at once.

@@ -9,7 +9,7 @@ use qblock_protocol::timeouts::{CREDIT_TIMEOUT, PENDING_TIMEOUT, STAGE_TIMEOUT};
 use qblock_quorum::ClusterConfig;
 use qblock_store::StoreConfig;
 
-use crate::{MembershipConfig, RuntimeFile, WitnessFile};
+use crate::{ClusterRestore, MembershipConfig, RuntimeFile, WitnessFile};
 
 /// Parameters of [`Node::open`](crate::Node::open).
 #[derive(Clone, Debug)]
@@ -21,6 +21,8 @@ pub struct NodeConfig {
     /// Without it, every start counts as a reboot (R9).
     pub runtime_file: Option<Rc<dyn RuntimeFile>>,
     pub witness_file: Option<Rc<dyn WitnessFile>>,
+    /// Set until a start has completed after a restore of the whole cluster (R23).
+    pub cluster_restore: Option<ClusterRestore>,
     pub store: StoreConfig,
     /// Equal for the nodes whose files share a filesystem, if that is known.
     pub filesystem_id: Option<u64>,
@@ -61,6 +63,7 @@ impl NodeConfig {
             name: None,
             runtime_file: None,
             witness_file: None,
+            cluster_restore: None,
             store,
             filesystem_id: None,
             cluster,

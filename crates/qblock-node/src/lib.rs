@@ -6,6 +6,7 @@
 mod activity;
 mod changes;
 mod checked_revisions;
+mod cluster_restore;
 mod comparisons;
 mod config;
 mod counters;
@@ -53,6 +54,7 @@ mod voting;
 mod wiring;
 mod witness_file;
 
+pub use cluster_restore::ClusterRestore;
 pub use config::NodeConfig;
 pub use counters::NodeCounters;
 pub use error::NodeError;

@@ -13,6 +13,7 @@ use qblock_store::Store;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::cluster_restore::start_restored_history;
 use crate::disk_watchdog::serve_while_disk_works;
 use crate::journal::Journal;
 use crate::replica::Replica;
@@ -45,6 +46,7 @@ impl Node {
             cluster.discard_other_history(update.history_id);
             cluster.merge_state(update);
         })?;
+        start_restored_history(&config, &cluster, &journal);
         store.set_limits(cluster.state().settings());
         let replica = Rc::new(Replica::new(config, store, cluster, journal));
         membership::check_store_owner(&replica)?;

@@ -16,11 +16,11 @@ use crate::provisioning::create_private_directory;
 const OWNER_FILE: &str = "owner.toml";
 
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Owner {
+pub struct Owner {
     /// A string, because TOML integers are signed.
-    cluster_id: String,
-    role: Role,
-    name: String,
+    pub cluster_id: String,
+    pub role: Role,
+    pub name: String,
     /// Distinguishes a damaged file from that of another owner.
     checksum: u32,
 }
@@ -59,6 +59,33 @@ impl DataDirectoryLock {
         };
         lock_directory().with_context(|| format!("cannot use the data directory {path:?}"))
     }
+
+    /// Locks the data directory of a stopped node or controller, and returns its owner.
+    pub fn acquire_existing(path: &Path) -> Result<(Self, Owner)> {
+        let lock_directory = || {
+            ensure!(
+                has_owner(path),
+                "it has no {OWNER_FILE}; name the --data of a node or controller"
+            );
+            let directory = File::open(path)?;
+            match directory.try_lock() {
+                Ok(()) => {}
+                Err(TryLockError::WouldBlock) => bail!("its process is running; stop it first"),
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+            }
+            let owner = toml::from_slice(&fs::read(path.join(OWNER_FILE))?).ok();
+            let owner = owner
+                .filter(Owner::is_intact)
+                .with_context(|| format!("{OWNER_FILE} is damaged"))?;
+            Ok((Self { _directory: directory }, owner))
+        };
+        lock_directory().with_context(|| format!("cannot use the data directory {path:?}"))
+    }
+}
+
+/// Returns whether a node or controller has used `path` as its data directory.
+pub fn has_owner(path: &Path) -> bool {
+    path.join(OWNER_FILE).exists()
 }
 
 /// Makes btrfs overwrite the files later created in `directory` in place. Otherwise each log write

@@ -8,6 +8,7 @@ mod export_uri;
 mod image;
 mod monitor;
 mod process_report;
+mod restore_marker;
 mod runtime_directory;
 mod service;
 

@@ -209,6 +209,10 @@ pub(super) fn has_read_error(directory: &Path) -> bool {
     read_file().is_err_and(|error| is_medium_error(&error))
 }
 
-pub(super) fn discard_database(directory: &Path) -> io::Result<()> {
-    fs::rename(directory.join(FILE_NAME), directory.join(DISCARDED_FILE_NAME))
+/// Makes the stopped controller of `directory` empty, and keeps its database under another name.
+pub fn discard_database(directory: &Path) -> io::Result<()> {
+    match fs::rename(directory.join(FILE_NAME), directory.join(DISCARDED_FILE_NAME)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| File::open(directory)?.sync_all()),
+    }
 }

@@ -35,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use tokio::select;
 
 use self::database::DatabaseError;
+pub use self::database::discard_database;
 use self::environment::Environment;
 use self::log::RaftLog;
 use self::log_store::LogStore;

@@ -4,10 +4,13 @@
 //! its node identifiers, volume identifiers and revisions again. Such values, and witnesses, are
 //! therefore comparable only within one history.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, VolumeEntry};
-use crate::{HistoryId, Revision};
+use super::{ClaimState, ClusterState, StateUpdate, VolumeEntry};
+use crate::{HistoryId, Revision, guard};
 
 impl Revision {
     /// A revision's bits above these count the rebuilds of the controllers.
@@ -59,5 +62,34 @@ impl ClusterState {
     pub fn summarize_history(&self) -> Option<HistorySummary> {
         let (has_map, has_volumes) = (!self.groups.is_empty(), self.has_volumes());
         Some(HistorySummary { history_id: self.history_id?, has_map, has_volumes })
+    }
+}
+
+impl ClusterState {
+    /// Returns this state, which a backup has restored, as the first one of `history_id` (R23).
+    ///
+    /// Any guest can have seen later content, and one that started after the backup has no claim. The
+    /// result therefore has no attachment, and lets no gateway write by bare name until an unlock.
+    pub fn create_restored_state(&self, history_id: HistoryId) -> StateUpdate {
+        let mut update =
+            StateUpdate { history_id: Some(history_id), ..self.create_update(Revision::ZERO) };
+        for volume in update.volumes.iter_mut().map(Arc::make_mut) {
+            if guard!("R23.revoke-attachments") {
+                (volume.attachments, volume.transfer) = (Vec::new(), None);
+            }
+            if guard!("R23.lock-restored-volumes") {
+                volume.permitted_gateways = Some(BTreeSet::new());
+            }
+            // Any other client keeps the earlier history, and never reconnects a handle.
+            volume.claims.retain(|claim| claim.is_gateway);
+            for claim in volume.claims.iter_mut().filter(|claim| claim.is_head()) {
+                claim.state = ClaimState::Locked;
+            }
+        }
+        let gateways = update.gateways.get_or_insert_default();
+        // A merge ignores a table of revision zero.
+        gateways.revision = gateways.revision.max(Revision::ZERO.next());
+        gateways.value.locks_new_volumes = true;
+        update
     }
 }

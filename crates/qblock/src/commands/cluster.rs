@@ -9,12 +9,15 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::RangedI64ValueParser;
 use clap::{Args, Subcommand, value_parser};
 use qblock_client::ClusterDirectory;
+use qblock_client::admin::AdminError;
 use qblock_controller::{MAX_GROUP_COUNT, PLANNED_NODE_COUNT, choose_group_count};
 use qblock_nbd::{Address, NbdClient};
+use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{ClusterState, PAGE_BYTES, REPLICA_COUNT, Role, VolumeId};
 use serde::Serialize;
 
 use super::GlobalOptions;
+use super::cluster_restore::{RestoreArguments, restore_cluster};
 use crate::launcher::{ClusterLayout, LocalCluster};
 use crate::output::start_spinner;
 use crate::provisioning::Provisioner;
@@ -48,6 +51,8 @@ pub enum Command {
     },
     /// Add a gateway to a local cluster, on the next NBD port
     AddGateway,
+    /// Start a new history in a stopped cluster whose disks have all returned to one backup
+    Restore(RestoreArguments),
     /// Create the certificate authority and configuration of a cluster on separate machines
     Init(InitArguments),
 }
@@ -134,6 +139,7 @@ impl Command {
                 cluster.start_process(&gateway).await?;
                 format!("Added {} at nbd://{}", gateway.name(), gateway.read_address()?)
             }
+            Self::Restore(arguments) => return restore_cluster(options, arguments),
             Self::Init(arguments) => initialize_cluster(path, &arguments)?,
         };
         options.output.print_confirmation(confirmation)
@@ -235,7 +241,11 @@ async fn start_cluster(cluster: &LocalCluster) -> Result<ReadyReport> {
     cluster.start_all().await?;
     let admin = cluster.connect_admin()?;
     let gateway_addresses = cluster.list_gateway_addresses()?;
-    if has_never_had_volume(&*admin.fetch_state().await?) {
+    let needs_controller_rebuild = matches!(
+        admin.merge_leader_state().await,
+        Err(AdminError::Refused(ControlError::StateLost { .. }))
+    );
+    if !needs_controller_rebuild && has_never_had_volume(&*admin.fetch_state().await?) {
         admin.create_volume(FIRST_VOLUME_NAME, FIRST_VOLUME_BYTES, false).await?;
         for &address in &gateway_addresses {
             let result = read_first_volume(address).await;
@@ -250,6 +260,7 @@ async fn start_cluster(cluster: &LocalCluster) -> Result<ReadyReport> {
         volume_uri: first_address.map(|address| format!("nbd://{address}/{FIRST_VOLUME_NAME}")),
         dashboard_url: format!("http://{}/", monitor.read_address()?),
         gateway_addresses,
+        needs_controller_rebuild,
     })
 }
 
@@ -271,11 +282,20 @@ struct ReadyReport {
     gateway_addresses: Vec<SocketAddr>,
     volume_uri: Option<String>,
     dashboard_url: String,
+    needs_controller_rebuild: bool,
 }
 
 impl ReadyReport {
     fn format(&self, is_default_directory: bool, is_detached: bool) -> String {
-        let Self { directory, node_count, gateway_addresses, volume_uri, dashboard_url } = self;
+        let Self { directory, node_count, gateway_addresses, volume_uri, dashboard_url, .. } = self;
+        if self.needs_controller_rebuild {
+            return format!(
+                "Cluster started: {node_count} nodes in {directory:?}\nIts controllers have no current \
+                 state, so nothing can be written or changed. Run:\n  qblock controller rebuild --yes \
+                 --cluster {}",
+                shell_words::quote(&directory.to_string_lossy())
+            );
+        }
         let mut lines = vec![format!("Cluster ready: {node_count} nodes in {directory:?}")];
         lines.extend(volume_uri.iter().map(|uri| format!("First volume: {uri}")));
         for (index, address) in gateway_addresses.iter().enumerate() {

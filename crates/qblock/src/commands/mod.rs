@@ -3,6 +3,7 @@
 mod authority;
 mod block;
 mod cluster;
+mod cluster_restore;
 mod config;
 mod controller;
 mod credentials;

@@ -22,6 +22,7 @@ use super::GlobalOptions;
 use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
 use crate::process_report::ProcessReporter;
+use crate::restore_marker::{read_restore_marker, remove_restore_marker};
 use crate::runtime_directory::open_runtime_file;
 use crate::service::{
     PollingOption, is_wildcard_address, listen_for_termination, open_service_directory,
@@ -84,6 +85,8 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
         directory.name(),
     )?;
     config.runtime_file = runtime_file.map(|file| Rc::new(file) as _);
+    config.cluster_restore = read_restore_marker(&arguments.data)?;
+    let is_restored = config.cluster_restore.is_some();
     config.filesystem_id = read_filesystem_id(&arguments.data);
     tracing::info!(name = directory.name(), description = ?config.description, "starting the node");
     let open_node = async {
@@ -91,6 +94,9 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
         anyhow::Ok(Node::open(config, network, disk, rand::random()).await?)
     };
     let node = open_node.await.with_context(|| format!("cannot open {:?}", arguments.data))?;
+    if is_restored {
+        remove_restore_marker(&arguments.data)?;
+    }
     start_heap_prefaulting();
     let reporter = ProcessReporter::new(&directory, node.cluster().clone());
     tokio::select! {
