@@ -8,6 +8,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Some blocks have no majority. Start the nodes that `qblock status` names.
+      - alert: QblockDataLoss
+        expr: qblock_volumes_with_losses > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Blocks of {{ $value }} volumes give EIO because writes may be lost. See `qblock loss list`.
       - alert: QblockFull
         expr: qblock_health{health="full"} == 1
         labels: { severity: critical }

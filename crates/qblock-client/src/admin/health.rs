@@ -26,7 +26,8 @@ const MAX_LISTED_NAMES: usize = 5;
 pub enum Health {
     #[default]
     Ok,
-    /// All I/O works, but a process is down or some blocks have fewer than three copies.
+    /// Every group has a majority, but a process is down, some blocks have fewer than three copies, or
+    /// a volume has losses.
     Degraded,
     /// New blocks are refused for lack of space.
     Full,
@@ -156,6 +157,11 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
     let mut add_reason = |description: &str, names: Option<String>| {
         reasons.extend(names.map(|names| format!("{description}: {names}")));
     };
+    add_reason(
+        "volumes with blocks that give EIO because their latest write may be lost; see `qblock loss \
+         list` and `qblock loss accept`",
+        format_names(&status.volumes_with_losses),
+    );
     let controllers = || status.controllers.iter();
     let down = |is_disk_hung| {
         let down = controllers().filter(|info| info.is_reachable == Some(false));

@@ -50,6 +50,8 @@ pub struct Status {
     pub can_absorb_host_loss: bool,
     pub can_absorb_rack_loss: bool,
     pub volume_count: usize,
+    /// Some blocks of these volumes, and of their snapshots and clones, can fail to read (R21).
+    pub volumes_with_losses: Vec<String>,
     /// Sorted by name, with `node-9` before `node-10`.
     pub nodes: Vec<NodeSummary>,
     /// Empty if the controllers have no leader, as are the gateways, `holds` and `pools`.
@@ -318,6 +320,8 @@ impl Status {
         });
         self.group_count = state.group_count();
         self.volume_count = state.iter_volumes().count();
+        let volumes = state.iter_volumes().filter(|volume| !volume.losses.is_empty());
+        self.volumes_with_losses = volumes.map(|volume| volume.name.clone()).collect();
         self.availability = Availability::compute(state, |node| {
             self.find_node(node.node_id)
                 .is_some_and(|summary| summary.state.is_running() && summary.has_incarnation)

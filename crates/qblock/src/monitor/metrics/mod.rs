@@ -56,6 +56,8 @@ impl Metrics {
         let has_leader = status.controller_error.is_none();
         add_gauge("controllers_available", "1 if a leader serves requests", has_leader.into());
         add_gauge("volumes", "Volumes in the catalog", status.volume_count as f64);
+        let volume_count = status.volumes_with_losses.len() as f64;
+        add_gauge("volumes_with_losses", "Volumes whose latest writes may be lost", volume_count);
         add_gauge("groups", "Placement groups", status.group_count.into());
         let group_count = availability.degraded_group_count as f64;
         add_gauge("degraded_groups", "Groups that lack one member", group_count);
