@@ -1,0 +1,291 @@
+//! Volumes and clones.
+
+use std::collections::BTreeSet;
+use std::iter::successors;
+
+use qblock_protocol::{AttachEpoch, VolumeId};
+
+use super::snapshot::get_snapshot;
+use super::{CommandResult, Output, StateMachine};
+use crate::machine::validation::{
+    ensure_argument, ensure_value, validate_name, validate_volume_size,
+};
+use crate::request::{ControlError, OpenTarget, VolumeCommand};
+use crate::state::{BLOCK_BYTES, Parent, Snapshot, VolumeEntry, VolumeLimits};
+
+/// Limit on volumes, snapshots and reverts together. It keeps the whole state within one frame.
+const MAX_CATALOG_ENTRY_COUNT: usize = 100_000;
+/// A read of an unwritten block costs one quorum read per ancestor.
+const MAX_CLONE_DEPTH: usize = 64;
+const MAX_LISTED_CLONES: usize = 20;
+
+/// The parts of an `AdminRequest` that a command needs besides its own arguments.
+#[derive(Default)]
+pub(super) struct CommandContext {
+    pub request_id: u64,
+    pub pool: Option<String>,
+    pub stored_fence: Option<(VolumeId, AttachEpoch)>,
+    pub unix_seconds: u64,
+    pub silent_names: BTreeSet<String>,
+}
+
+impl StateMachine {
+    /// Gives `volume` the next identifier and adds it to the catalog.
+    pub(super) fn create_volume(
+        &mut self,
+        volume: VolumeEntry,
+        context: &CommandContext,
+    ) -> CommandResult {
+        validate_name("volume name", &volume.name)?;
+        validate_volume_size(volume.size_bytes)?;
+        if self.state.find_volume(&volume.name).is_some() {
+            return Err(ControlError::VolumeExists { name: volume.name });
+        }
+        volume.pool.as_deref().map(|name| self.get_pool(name)).transpose()?;
+        self.check_catalog_limit()?;
+        if let Some(obstacle) = self.find_name_obstacle(&volume.name, context) {
+            return Ok(obstacle);
+        }
+        self.last_volume_id = self.last_volume_id.next();
+        let creation_id = if self.is_version_3 { context.request_id } else { 0 };
+        self.state.publish_volumes([VolumeEntry {
+            volume_id: self.last_volume_id,
+            creation_id,
+            ..volume
+        }]);
+        Ok(Output::Volume(self.last_volume_id))
+    }
+
+    pub(super) fn complete_volume(
+        &mut self,
+        volume_id: VolumeId,
+        size_bytes: u64,
+    ) -> CommandResult {
+        validate_volume_size(size_bytes)?;
+        let volume = self.get_incomplete_volume(volume_id)?.clone();
+        self.state.publish_volumes([VolumeEntry { is_incomplete: false, size_bytes, ..volume }]);
+        Ok(Output::Volume(volume_id))
+    }
+
+    pub(super) fn get_incomplete_volume(
+        &self,
+        volume_id: VolumeId,
+    ) -> Result<&VolumeEntry, ControlError> {
+        let volume = self.get_volume(volume_id)?;
+        ensure_argument!(volume.is_incomplete, "volume {:?} is not being imported", volume.name);
+        Ok(volume)
+    }
+
+    pub(super) fn apply_volume_command(
+        &mut self,
+        name: String,
+        command: VolumeCommand,
+        context: CommandContext,
+    ) -> CommandResult {
+        let mut volume = self.find_volume(name)?.clone();
+        match command {
+            VolumeCommand::Delete { is_forced } => {
+                self.check_no_clones(&volume, None)?;
+                if !is_forced {
+                    self.check_closed(&volume, OpenTarget::Snapshot)?;
+                }
+                self.record_former_name(&volume);
+                self.release_name(volume.name.clone(), &volume);
+                return Ok(self.delete_volume(volume.volume_id));
+            }
+            VolumeCommand::Clone { snapshot_name, clone_name: name, is_multi_attach } => {
+                let pool = context.pool.clone();
+                let clone = VolumeEntry { name, is_multi_attach, pool, ..VolumeEntry::default() };
+                return self.clone_snapshot(&volume, &snapshot_name, clone, &context);
+            }
+            VolumeCommand::Transfer { gateway_name } => {
+                return self.permit_transfer(&volume, gateway_name);
+            }
+            VolumeCommand::CreateSnapshot { snapshot_name } => {
+                return self.create_snapshot(volume, snapshot_name, None, &context);
+            }
+            VolumeCommand::CreateTemporarySnapshot { snapshot_name, owner } => {
+                return self.create_snapshot(volume, snapshot_name, Some(owner), &context);
+            }
+            VolumeCommand::DeleteSnapshot { snapshot_name } => {
+                return self.delete_snapshot(volume, &snapshot_name);
+            }
+            VolumeCommand::Revert { snapshot_name, is_forced } => {
+                return self.revert_volume(volume, &snapshot_name, is_forced, &context);
+            }
+            VolumeCommand::BeginFlatten => return self.begin_flatten(volume, &context),
+            VolumeCommand::FinishFlatten { volume_id } => {
+                return self.finish_flatten(volume_id, &context);
+            }
+            VolumeCommand::Resize { size_bytes } => resize_volume(&mut volume, size_bytes)?,
+            VolumeCommand::Set { max_iops, max_bandwidth, pool } => {
+                set_limits(&mut volume.limits, max_iops, max_bandwidth)?;
+                volume.pool = pool.unwrap_or(volume.pool);
+                volume.pool.as_deref().map(|name| self.get_pool(name)).transpose()?;
+            }
+            VolumeCommand::ForceDetach => self.force_detach(&mut volume, context.silent_names),
+            VolumeCommand::Unlock => {
+                volume.locked_gateways.clear();
+                volume.displaced_sessions.clear();
+                volume.rebuild_takeovers.clear();
+                if std::mem::take(&mut volume.has_unrecorded_guests) {
+                    self.open_volumes
+                        .retain_records(volume.volume_id, |_, record| !record.is_upgraded_writer);
+                    volume.is_open_after_detach = self.is_open_after_detach(&volume);
+                }
+                if self.is_version_3 {
+                    volume.unlock_count = volume.unlock_count.saturating_add(1);
+                    volume.sessions_open_at_unlock =
+                        self.list_sessions(volume.volume_id, |record| record.is_gateway);
+                }
+                // A remaining record is that of a running gateway, whose guest has not stopped.
+                let users = self.iter_former_users(&volume);
+                volume.former_user_names = users.map(|(user, _)| user.name.clone()).collect();
+                volume.unlocked_layer_id = self.is_version_3.then_some(volume.head_layer_id);
+            }
+            VolumeCommand::Rename { new_name } | VolumeCommand::ForceRename { new_name } => {
+                self.check_new_name(&new_name)?;
+                check_complete(&volume)?;
+                self.check_closed(&volume, OpenTarget::Head)?;
+                if let Some(obstacle) = self.find_name_obstacle(&new_name, &context) {
+                    return Ok(obstacle);
+                }
+                self.record_former_name(&volume);
+                self.release_name(volume.name.clone(), &volume);
+                (volume.name, volume.unlocked_layer_id) = (new_name, None);
+            }
+        }
+        Ok(self.publish_volume(volume))
+    }
+
+    pub(super) fn find_volume(&self, name: String) -> Result<&VolumeEntry, ControlError> {
+        Ok(self.state.find_volume(&name).ok_or(ControlError::VolumeNotFound { name })?)
+    }
+
+    pub(super) fn publish_volume(&mut self, mut volume: VolumeEntry) -> Output {
+        let volume_id = volume.volume_id;
+        prune_branches(&mut volume);
+        self.state.publish_volumes([volume]);
+        Output::Volume(volume_id)
+    }
+
+    pub(super) fn delete_volume(&mut self, volume_id: VolumeId) -> Output {
+        self.transfers.remove(&volume_id);
+        self.transfer_revisions.remove(&volume_id);
+        self.unclean_revisions.remove(&volume_id);
+        self.client_attached_ids.remove(&volume_id);
+        self.open_volumes.retain_records(volume_id, |_, record| record.former_name.is_some());
+        self.temporary_snapshots.retain(|&(other_id, _), _| other_id != volume_id);
+        self.state.publish_deletion(volume_id);
+        Output::Volume(volume_id)
+    }
+
+    fn check_new_name(&self, name: &str) -> Result<(), ControlError> {
+        validate_name("volume name", name)?;
+        match self.state.find_volume(name) {
+            Some(_) => Err(ControlError::VolumeExists { name: name.into() }),
+            None => Ok(()),
+        }
+    }
+
+    fn clone_snapshot(
+        &mut self,
+        volume: &VolumeEntry,
+        snapshot_name: &str,
+        clone: VolumeEntry,
+        context: &CommandContext,
+    ) -> CommandResult {
+        let snapshot = get_snapshot(volume, snapshot_name)?;
+        let ancestors =
+            successors(Some(volume), |child| self.get_volume(child.parent?.volume_id).ok());
+        ensure_argument!(
+            ancestors.count() <= MAX_CLONE_DEPTH,
+            "a clone of {:?} would have more than {MAX_CLONE_DEPTH} ancestors; \
+             run `qblock volume flatten` on it first",
+            volume.name
+        );
+        self.create_volume(
+            VolumeEntry {
+                size_bytes: snapshot.size_bytes,
+                parent: Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id }),
+                ..clone
+            },
+            context,
+        )
+    }
+
+    pub(super) fn check_catalog_limit(&self) -> Result<(), ControlError> {
+        ensure_argument!(
+            self.state.catalog_entry_count() < MAX_CATALOG_ENTRY_COUNT,
+            "the cluster has reached the limit of {MAX_CATALOG_ENTRY_COUNT} volumes and snapshots"
+        );
+        Ok(())
+    }
+
+    /// Refuses if `snapshot` has clones, or any snapshot of `volume` if it is `None`.
+    pub(super) fn check_no_clones(
+        &self,
+        volume: &VolumeEntry,
+        snapshot: Option<&Snapshot>,
+    ) -> Result<(), ControlError> {
+        let volume_id = volume.volume_id;
+        let parent = snapshot.map(|snapshot| Parent { volume_id, layer_id: snapshot.layer_id });
+        let clone_names: Vec<&String> = (self.state.iter_clones(volume_id))
+            .filter(|clone| parent.is_none() || clone.parent == parent)
+            .map(|clone| &clone.name)
+            .collect();
+        if clone_names.is_empty() {
+            return Ok(());
+        }
+        Err(ControlError::HasClones {
+            name: match snapshot {
+                Some(snapshot) => format!("{}@{}", volume.name, snapshot.name),
+                None => volume.name.clone(),
+            },
+            clone_count: clone_names.len() as u32,
+            clone_names: clone_names.into_iter().take(MAX_LISTED_CLONES).cloned().collect(),
+        })
+    }
+}
+
+pub(super) fn check_complete(volume: &VolumeEntry) -> Result<(), ControlError> {
+    if volume.is_incomplete {
+        return Err(ControlError::VolumeIncomplete { name: volume.name.clone() });
+    }
+    Ok(())
+}
+
+fn resize_volume(volume: &mut VolumeEntry, size_bytes: u64) -> Result<(), ControlError> {
+    check_complete(volume)?;
+    validate_volume_size(size_bytes)?;
+    ensure_argument!(
+        size_bytes >= volume.size_bytes,
+        "volume {:?} has {} bytes and cannot shrink to {size_bytes} bytes",
+        volume.name,
+        volume.size_bytes
+    );
+    volume.size_bytes = size_bytes;
+    Ok(())
+}
+
+fn set_limits(
+    limits: &mut VolumeLimits,
+    max_iops: Option<u64>,
+    max_bandwidth: Option<u64>,
+) -> Result<(), ControlError> {
+    limits.max_iops = max_iops.or(limits.max_iops).filter(|&limit| limit > 0);
+    limits.max_bandwidth = max_bandwidth.or(limits.max_bandwidth).filter(|&limit| limit > 0);
+    let bytes_per_second = limits.max_bandwidth.unwrap_or(u64::MAX);
+    ensure_value!(
+        bytes_per_second >= BLOCK_BYTES as u64,
+        "a bandwidth of {bytes_per_second} bytes per second is less than one block of 64 KiB; add \
+         a unit, as in 100MiB, or give 0 for no limit"
+    );
+    Ok(())
+}
+
+/// Removes the branches that no chain passes through, so repeated reverts do not grow the entry.
+fn prune_branches(volume: &mut VolumeEntry) {
+    let used = volume.branches.iter().filter(|&(&start, _)| volume.is_reachable(start, &[]));
+    volume.branches = used.map(|(&start, &base)| (start, base)).collect();
+}

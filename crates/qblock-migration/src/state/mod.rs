@@ -1,0 +1,309 @@
+//! The cluster state of formats 1 to 3, and its rules for merging updates.
+
+mod deleted;
+mod failure_domain;
+mod gateways;
+mod group;
+mod history;
+mod layers;
+mod node;
+mod pool;
+mod revocations;
+mod settings;
+mod takeovers;
+mod update;
+mod version_1;
+mod version_2;
+mod volume;
+
+use std::collections::BTreeMap;
+use std::iter::repeat_n;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::deleted::DeletedVolumes;
+pub use self::failure_domain::FailureDomains;
+pub use self::gateways::GatewayTable;
+pub use self::group::{
+    ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
+};
+pub use self::history::HistorySummary;
+pub use self::node::{Liveness, NodeEntry, NodeMode};
+pub use self::pool::{Pool, Pools};
+pub use self::revocations::{Revocations, Role};
+pub use self::settings::Settings;
+pub use self::update::{Revised, StateUpdate};
+pub use self::version_1::StateUpdateV1;
+pub use self::version_2::StateUpdateV2;
+pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits};
+use qblock_protocol::{GroupId, HistoryId, NodeId, Revision, VolumeId};
+
+pub const BLOCK_BYTES: usize = 64 << 10;
+pub const MAX_VOLUME_BYTES: u64 = 1 << 47;
+/// Number of consecutive groups that share one entry of `ClusterState::chunk_revisions`.
+const GROUPS_PER_CHUNK: usize = 64;
+
+/// One process's copy of the cluster state. It changes only through [`Self::merge`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StateUpdate", into = "StateUpdate")]
+pub struct ClusterState {
+    history_id: Option<HistoryId>,
+    revision: Revision,
+    highest_revision: Revision,
+    settings: Revised<Settings>,
+    nodes: BTreeMap<NodeId, NodeEntry>,
+    /// Adjacent equal entries, as the initial placement creates them, share one allocation.
+    groups: Vec<Arc<GroupEntry>>,
+    /// Highest revision in each chunk of `groups`, so that an update skips unchanged chunks.
+    chunk_revisions: Vec<Revision>,
+    volumes: BTreeMap<VolumeId, Arc<VolumeEntry>>,
+    deleted_volumes: Revised<DeletedVolumes>,
+    revocations: Revised<Revocations>,
+    pools: Revised<Pools>,
+    gateways: Revised<GatewayTable>,
+}
+
+impl ClusterState {
+    /// Revision up to which this copy is complete. Single entries can be newer.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings.value
+    }
+
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations.value
+    }
+
+    pub fn revocations_revision(&self) -> Revision {
+        self.revocations.revision
+    }
+
+    pub fn pools(&self) -> &Pools {
+        &self.pools.value
+    }
+
+    pub fn gateways(&self) -> &Revised<GatewayTable> {
+        &self.gateways
+    }
+
+    /// Zero until the controllers have placed the groups.
+    pub fn group_count(&self) -> u32 {
+        self.groups.len() as u32
+    }
+
+    pub fn get_node(&self, node_id: NodeId) -> Option<&NodeEntry> {
+        self.nodes.get(&node_id)
+    }
+
+    pub fn get_group(&self, group_id: GroupId) -> Option<&GroupEntry> {
+        self.groups.get(group_id.get() as usize).map(Arc::as_ref)
+    }
+
+    pub fn get_volume(&self, volume_id: VolumeId) -> Option<&Arc<VolumeEntry>> {
+        self.volumes.get(&volume_id)
+    }
+
+    /// Returns the newest node called `name`.
+    pub fn find_node(&self, name: &str) -> Option<&NodeEntry> {
+        self.nodes.values().rfind(|node| node.name == name)
+    }
+
+    /// Returns whether `member` was removed or superseded, and so never votes again (R9).
+    pub fn is_member_lost(&self, member: Member) -> bool {
+        self.get_node(member.node_id).is_some_and(|node| {
+            node.mode == NodeMode::Removed || node.incarnation > member.incarnation
+        })
+    }
+
+    /// Returns whether only an operator's rebuild can make `group` available again (R9).
+    pub fn is_majority_lost(&self, group: &GroupEntry) -> bool {
+        group.members.iter().filter(|&&member| !self.is_member_lost(member)).count() < QUORUM_SIZE
+    }
+
+    pub fn is_volume_deleted(&self, volume_id: VolumeId) -> bool {
+        self.deleted_volumes.value.contains(volume_id)
+    }
+
+    pub fn iter_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes.values()
+    }
+
+    pub fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &GroupEntry)> {
+        (0..).map(GroupId::new).zip(self.groups.iter().map(Arc::as_ref))
+    }
+
+    pub fn iter_volumes(&self) -> impl Iterator<Item = &Arc<VolumeEntry>> {
+        self.volumes.values()
+    }
+
+    /// Returns the entries changed after `base_revision`; all entries if it is zero.
+    pub fn create_update(&self, base_revision: Revision) -> StateUpdate {
+        let is_changed = |revision| revision > base_revision || base_revision == Revision::ZERO;
+        let groups = (self.groups.chunks(GROUPS_PER_CHUNK).enumerate())
+            .filter(|&(chunk_index, _)| is_changed(self.chunk_revisions[chunk_index]))
+            .flat_map(|(chunk_index, chunk)| {
+                ((chunk_index * GROUPS_PER_CHUNK) as u32..)
+                    .map(GroupId::new)
+                    .zip(chunk.iter().map(|group| **group))
+            })
+            .filter(|(_, group)| is_changed(group.revision));
+        StateUpdate {
+            base_revision,
+            revision: self.revision,
+            settings: is_changed(self.settings.revision).then(|| self.settings.clone()),
+            nodes: self.iter_nodes().filter(|node| is_changed(node.revision)).cloned().collect(),
+            group_count: self.group_count(),
+            groups: groups.collect(),
+            volumes: self
+                .iter_volumes()
+                .filter(|volume| is_changed(volume.revision))
+                .cloned()
+                .collect(),
+            deleted_volumes: is_changed(self.deleted_volumes.revision)
+                .then(|| self.deleted_volumes.clone()),
+            revocations: is_changed(self.revocations.revision).then(|| self.revocations.clone()),
+            pools: is_changed(self.pools.revision).then(|| self.pools.clone()),
+            gateways: is_changed(self.gateways.revision).then(|| self.gateways.clone()),
+            history_id: self.history_id,
+        }
+    }
+
+    /// Applies the entries of `update` that are newer than this copy's, and returns exactly those.
+    /// Merging the result into the previous state gives the same state.
+    ///
+    /// An update of another history has no effect.
+    pub fn merge(&mut self, mut update: StateUpdate) -> StateUpdate {
+        if self.is_other_history(update.history_id) {
+            return StateUpdate::default();
+        }
+        update.settings.take_if(|settings| settings.revision <= self.settings.revision);
+        if let Some(settings) = &update.settings {
+            self.settings = settings.clone();
+        }
+        update.pools.take_if(|pools| pools.revision <= self.pools.revision);
+        if let Some(pools) = &update.pools {
+            self.pools = pools.clone();
+        }
+        update.gateways.take_if(|gateways| gateways.revision <= self.gateways.revision);
+        if let Some(gateways) = &update.gateways {
+            self.gateways = gateways.clone();
+        }
+        update.nodes.retain(|node| {
+            let is_newer =
+                self.get_node(node.node_id).is_none_or(|old| old.revision < node.revision);
+            if is_newer {
+                self.nodes.insert(node.node_id, node.clone());
+            }
+            is_newer
+        });
+        self.merge_groups(&mut update);
+        self.merge_volumes(&mut update);
+        self.merge_revocations(&mut update);
+        let previous_revision = self.revision;
+        if update.base_revision <= self.revision {
+            self.revision = self.revision.max(update.revision);
+        }
+        let mut applied =
+            StateUpdate { base_revision: previous_revision, revision: self.revision, ..update };
+        self.highest_revision = self.highest_revision.max(applied.find_highest_revision());
+        let implied_id = (self.highest_revision > Revision::ZERO).then_some(HistoryId::ZERO);
+        self.history_id = self.history_id.or(applied.history_id).or(implied_id);
+        applied.history_id = self.history_id;
+        applied
+    }
+
+    fn merge_groups(&mut self, update: &mut StateUpdate) {
+        if self.groups.is_empty()
+            && update.groups.iter().map(|(group_id, _)| group_id.get()).eq(0..update.group_count)
+        {
+            let runs = update.groups.chunk_by(|(_, first), (_, second)| first == second);
+            self.groups = runs.flat_map(|run| repeat_n(Arc::new(run[0].1), run.len())).collect();
+            self.chunk_revisions =
+                vec![Revision::ZERO; self.groups.len().div_ceil(GROUPS_PER_CHUNK)];
+        } else {
+            update.groups.retain(|(group_id, group)| {
+                let old = self.groups.get_mut(group_id.get() as usize);
+                // A later epoch has an earlier revision only if controllers that were lost issued
+                // it. Their rebuild relies on its refusal.
+                let old = old.filter(|old| {
+                    (old.epoch, old.revision) < (group.epoch, group.revision)
+                        && old.revision <= group.revision
+                });
+                old.map(|old| *old = Arc::new(*group)).is_some()
+            });
+        }
+        for (group_id, group) in &update.groups {
+            let revision = &mut self.chunk_revisions[group_id.get() as usize / GROUPS_PER_CHUNK];
+            *revision = group.revision.max(*revision);
+        }
+    }
+
+    fn merge_revocations(&mut self, update: &mut StateUpdate) {
+        self.revocations.discard_superseded_set(&mut update.revocations);
+        update.revocations.take_if(|revocations| {
+            let previous_revision = self.revocations.revision;
+            self.revocations.revision = previous_revision.max(revocations.revision);
+            !self.revocations.value.merge(&revocations.value)
+                && revocations.revision <= previous_revision
+        });
+    }
+
+    fn merge_volumes(&mut self, update: &mut StateUpdate) {
+        // A single entry of a rebuilt catalog can arrive before that rebuild's set.
+        update.deleted_volumes.take_if(|deleted| {
+            deleted.revision.count_rebuilds() < self.highest_revision.count_rebuilds()
+                && self.volumes.values().any(|volume| {
+                    volume.revision.count_rebuilds() > deleted.revision.count_rebuilds()
+                        && deleted.value.contains(volume.volume_id)
+                })
+        });
+        self.deleted_volumes.discard_superseded_set(&mut update.deleted_volumes);
+        update.deleted_volumes.take_if(|deleted| {
+            let is_changed = self.deleted_volumes.value.merge(&deleted.value);
+            !is_changed && deleted.revision <= self.deleted_volumes.revision
+        });
+        if let Some(deleted) = &update.deleted_volumes {
+            self.deleted_volumes.revision = self.deleted_volumes.revision.max(deleted.revision);
+            self.volumes.retain(|&volume_id, _| !deleted.value.contains(volume_id));
+        }
+        update.volumes.retain(|volume| {
+            let is_newer = !self.is_volume_deleted(volume.volume_id)
+                && self.get_volume(volume.volume_id).is_none_or(|old| {
+                    (old.revision, old.attach_epoch) < (volume.revision, volume.attach_epoch)
+                });
+            if is_newer {
+                self.volumes.insert(volume.volume_id, Arc::clone(volume));
+            }
+            is_newer
+        });
+    }
+}
+
+impl<T: Default> Revised<T> {
+    /// Empties whichever of this set and `received` precedes the other's rebuild of the controllers.
+    fn discard_superseded_set(&mut self, received: &mut Option<Self>) {
+        let rebuild_count = self.revision.count_rebuilds();
+        received.take_if(|set| set.revision.count_rebuilds() < rebuild_count);
+        if received.as_ref().is_some_and(|set| set.revision.count_rebuilds() > rebuild_count) {
+            self.value = T::default();
+        }
+    }
+}
+
+impl From<StateUpdate> for ClusterState {
+    fn from(update: StateUpdate) -> Self {
+        let mut state = Self::default();
+        state.merge(update);
+        state
+    }
+}
+
+impl From<ClusterState> for StateUpdate {
+    fn from(state: ClusterState) -> Self {
+        state.create_update(Revision::ZERO)
+    }
+}

@@ -1,0 +1,131 @@
+//! A volume's catalog entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qblock_protocol::{AttachEpoch, LayerId, Revision, VolumeId};
+use serde::{Deserialize, Serialize};
+
+use super::takeovers::Takeovers;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub name: String,
+    /// The layer that the snapshot sealed.
+    pub layer_id: LayerId,
+    pub size_bytes: u64,
+    pub created_unix_seconds: u64,
+}
+
+/// The snapshot to which a clone's absent blocks fall through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parent {
+    pub volume_id: VolumeId,
+    pub layer_id: LayerId,
+}
+
+/// The client that may write under a volume's current attach epoch.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holder {
+    /// Name of the gateway or other client. A restarted gateway keeps it.
+    pub name: String,
+    /// Random value that distinguishes the client instances of one name.
+    pub session_id: u64,
+}
+
+/// Upper bounds of a volume's request rate, which each gateway enforces. Each is above zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeLimits {
+    /// Requests per second.
+    pub max_iops: Option<u64>,
+    /// Bytes read and written per second.
+    pub max_bandwidth: Option<u64>,
+}
+
+/// Every change of `head_layer_id` or `branches`, and every unclean detach, raises `attach_epoch`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeEntry {
+    /// Revision at which the controllers last changed this entry.
+    pub revision: Revision,
+    pub volume_id: VolumeId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub is_multi_attach: bool,
+    /// Set while an import is unfinished. Such a volume is not exported.
+    pub is_incomplete: bool,
+    /// A node's durable value of this field is its fence for the volume (R3).
+    pub attach_epoch: AttachEpoch,
+    /// Latest attach epoch that ended uncleanly and is not yet resolved; below `attach_epoch`.
+    pub unclean_epoch: Option<AttachEpoch>,
+    /// While `unclean_epoch` is set, no lower layer has an unresolved write.
+    pub first_unclean_layer_id: LayerId,
+    /// Attach epoch that the latest revert started. Handles opened before it cannot write.
+    pub revert_epoch: AttachEpoch,
+    /// Attach epoch that the latest forced detach started. A client that did not release an earlier
+    /// attachment cannot write through the handles that it had open during that attachment.
+    pub forced_detach_epoch: AttachEpoch,
+    pub holder: Option<Holder>,
+    pub head_layer_id: LayerId,
+    /// Maps each layer that a revert started to the layer below it. Any other layer lies on the
+    /// layer with the preceding identifier.
+    pub branches: BTreeMap<LayerId, LayerId>,
+    /// In ascending order of their layers, which are below the head.
+    pub snapshots: Vec<Snapshot>,
+    pub parent: Option<Parent>,
+    /// Whether the volume had a parent, whose blocks were copied into layer 0 after its seal.
+    pub is_flattened: bool,
+    /// Gateways on which a revert or detach was forced. They cannot attach until an unlock.
+    pub locked_gateways: BTreeSet<String>,
+    /// Name of the pool whose quota the volume's blocks count against.
+    pub pool: Option<String>,
+    pub limits: VolumeLimits,
+    /// The session and epoch of the latest attachment, while `holder` is `None`.
+    pub ended_attachment: Option<(Holder, AttachEpoch)>,
+    /// Attach epoch that the latest `Attach` started. A renewal continues that attachment.
+    pub writer_epoch: AttachEpoch,
+    /// The sessions that had the volume open and were silent when another gateway attached it, each
+    /// with the epoch of that attachment.
+    pub displaced_sessions: BTreeMap<Holder, AttachEpoch>,
+    /// Whether the gateway of `ended_attachment` still has the volume open, as after its shutdown under
+    /// a guest. A rebuild of the controllers restores that open record.
+    pub is_open_after_detach: bool,
+    /// The head layer at the latest unlock under the present name. The clients that had another volume
+    /// open under that name, or another snapshot under the name of a lower layer, were then stopped.
+    pub unlocked_layer_id: Option<LayerId>,
+    /// The gateways to which `unlocked_layer_id` does not apply, because such a client was still connected.
+    pub former_user_names: BTreeSet<String>,
+    /// The head layer at the latest group rebuild, which can have changed the blocks of lower layers.
+    pub rebuilt_layer_id: LayerId,
+    /// Grows with each group rebuild, also if the head layer is the same.
+    pub group_rebuild_count: u32,
+    /// Whether a guest of release 0.1.0, which had no open records, can have the volume open.
+    pub has_unrecorded_guests: bool,
+    /// Keyed by the attach epoch that each rebuild of the controllers since the latest unlock started.
+    pub rebuild_takeovers: BTreeMap<AttachEpoch, Takeovers>,
+    /// Random, or 0 for a volume of format version 2. Unlike `volume_id`, it differs in another history
+    /// and after a restore of the whole cluster.
+    pub creation_id: u64,
+    pub unlock_count: u32,
+    /// The gateway sessions whose records the latest unlock has not ended.
+    pub sessions_open_at_unlock: BTreeSet<Holder>,
+    /// The destination of the transfer that was pending after the latest transfer or attachment.
+    pub transfer_destination: Option<String>,
+}
+
+impl VolumeEntry {
+    /// Returns the session that attached last and the epoch of that attachment, also after its end.
+    pub fn get_last_attachment(&self) -> Option<(&Holder, AttachEpoch)> {
+        let ended = self.ended_attachment.as_ref().map(|(holder, epoch)| (holder, *epoch));
+        self.holder.as_ref().map(|holder| (holder, self.attach_epoch)).or(ended)
+    }
+
+    /// Moves `holder` to `ended_attachment`. Must precede the increment of `attach_epoch`.
+    pub fn remove_holder(&mut self) {
+        if let Some(holder) = self.holder.take() {
+            self.ended_attachment = Some((holder, self.attach_epoch));
+        }
+    }
+
+    pub fn find_snapshot(&self, name: &str) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.name == name)
+    }
+}
