@@ -15,7 +15,7 @@ pub enum NodeError {
     )]
     UnsupportedJournalVersion { stored_version: u32, supported_version: u32 },
     #[error("cannot decode the metadata journal")]
-    MalformedJournal(#[from] postcard::Error),
+    MalformedJournal(#[from] qblock_encoding::Error),
     #[error("cannot decompress the metadata journal's snapshot: status={0:?}")]
     MalformedSnapshot(miniz_oxide::inflate::TINFLStatus),
     #[error("cannot write the cluster state to the metadata journal")]

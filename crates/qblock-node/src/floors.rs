@@ -15,8 +15,6 @@ pub(crate) type GroupFloors = BTreeMap<GroupId, AttachEpoch>;
 pub(crate) struct Floors {
     /// The floors that differ from their volume's default. Has an entry for each default.
     groups: BTreeMap<VolumeId, GroupFloors>,
-    /// A snapshot has them as a change that follows the contents.
-    #[serde(skip)]
     defaults: FloorDefaults,
 }
 
@@ -107,6 +105,10 @@ impl Floors {
             *floors = exceptions;
         }
         self.defaults.set_floor(volume_id, default, excluded_ids);
+    }
+
+    pub fn restore_groups(&mut self, groups: BTreeMap<VolumeId, GroupFloors>) {
+        self.groups = groups;
     }
 
     pub fn restore_defaults(&mut self, defaults: FloorDefaults) {

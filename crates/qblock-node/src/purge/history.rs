@@ -39,14 +39,10 @@ impl PurgeSummary {
 
 /// Each incarnation has its own summary, because a later one purges in the groups that it has
 /// rejoined, while the other groups still have the content of the image.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PurgeHistory(BTreeMap<Member, PurgeSummary>);
 
 impl PurgeHistory {
-    pub fn iter_summaries(&self) -> impl Iterator<Item = (Member, &PurgeSummary)> {
-        self.0.iter().map(|(&member, summary)| (member, summary))
-    }
-
     pub fn merge_summary(&mut self, member: Member, other: PurgeSummary) {
         let summary = self.0.entry(member).or_default();
         summary.group_ids |= other.group_ids;

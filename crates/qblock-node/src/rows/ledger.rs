@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// By the partner that may hold the keys, or `None` for keys that both other members hold.
 pub(super) type UnconfirmedCounts = BTreeMap<Option<NodeId>, u32>;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct RowLedger {
     /// By grantee. The limit is at least the grantee's, and the spent total at most the grantee's.
     pub(super) issued: BTreeMap<NodeId, RowGrant>,
@@ -84,17 +84,6 @@ impl RowLedger {
                 self.unconfirmed.insert(grantee_id, row_count);
             }
         }
-    }
-
-    /// Iterates over the changes that build this ledger from an empty one.
-    pub fn iter_changes(&self) -> impl Iterator<Item = LedgerChange> {
-        (self.issued.values().copied().map(LedgerChange::SetIssued))
-            .chain(self.held.values().copied().map(LedgerChange::SetHeld))
-            .chain(
-                self.unconfirmed
-                    .iter()
-                    .map(|(&id, &count)| LedgerChange::SetUnconfirmed(id, count)),
-            )
     }
 
     pub(super) fn count_granted_rows(&self) -> u32 {

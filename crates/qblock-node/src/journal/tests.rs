@@ -1,0 +1,204 @@
+use std::rc::Rc;
+
+use bytes::Bytes;
+use qblock_disk::MemoryDisk;
+use qblock_protocol::message::pending_limit::PendingLimit;
+use qblock_protocol::message::rows::{RowAccount, RowGrant};
+use qblock_protocol::message::session::LogPosition;
+use qblock_protocol::{
+    AttachEpoch, ClusterId, ClusterState, GroupId, Incarnation, Member, NodeId, Revision,
+    StateUpdate, VolumeId,
+};
+use qblock_store::RecoveryOutcome::{Damaged, Empty, Intact};
+use qblock_store::{LogSequence, Recovery, Store, StoreConfig};
+use tokio::task::LocalSet;
+
+use super::{Change, Journal};
+use crate::NodeError;
+use crate::membership::MetadataChange;
+use crate::pending_limits::{HeldLimit, IssuedLimit, LimitChange};
+use crate::rows::{HeldGrant, LedgerChange};
+
+const VOLUME_ID: VolumeId = VolumeId::new(7);
+const GROUP_ID: GroupId = GroupId::new(8);
+const FLOOR: AttachEpoch = AttachEpoch::new(9);
+#[rustfmt::skip]
+const FORMAT_3_RECORD: &[u8] = &[
+    3,                         // format version
+    0, 0, 5, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, // state update to revision 5
+    2, 1, 7, 8, 9,             // floor
+    2, 2, 7, 3,                // swept layers
+    2, 0, 1, 4, 5, 6,          // boot
+    2, 3, 40,                  // inherited slots
+    2, 7, 0, 2, 3, 2, 3, 11, 16, 5, 1, // held limit
+    2, 7, 1, 2, 3, 2, 3, 11, 5, 17, // issued limit
+    2, 7, 2, 9,                // removal of an issued limit
+    2, 8, 7, 10, 1, 8, 9,      // merged floor with one exception
+    18, 58, 48, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 16, 0, 0, 0, 3, 0, // its excluded group
+    2, 5, 0, 2, 3, 2, 3, 12, 13, 14, // issued rows
+    2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
+    2, 5, 1, 2,                // removal of the issued rows
+    2, 5, 3, 1, 2, 15,         // unconfirmed rows
+];
+/// The items of a snapshot after that record.
+#[rustfmt::skip]
+const FORMAT_3_SNAPSHOT: &[u8] = &[
+    3,                         // format version
+    1, 1, 7, 1, 8, 9,          // floors
+    1, 7, 3,                   // swept layers
+    0, 1, 4, 5, 6, 0, 0,       // membership
+    1, 2, 2, 3, 2, 3, 11, 16, 5, 1, // held limits
+    1, 2, 2, 3, 2, 3, 11, 5, 17, 40, // issued limits and inherited slots
+    2, 9, 1, 7, 1, 10, 0,      // default floors
+    1, 0, 18, 58, 48, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 16, 0, 0, 0, 3, 0, // excluded sets
+    2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
+    2, 5, 3, 1, 2, 15,         // unconfirmed rows
+];
+
+fn recover_journal(record: &[u8]) -> Result<Journal, NodeError> {
+    let recovery = Recovery {
+        outcome: Intact,
+        sequence: LogSequence::default(),
+        journal_snapshot: None,
+        journal_records: vec![Bytes::copy_from_slice(record)],
+    };
+    Journal::recover(&recovery, drop)
+}
+
+#[test]
+fn recovers_same_contents_from_changes_and_snapshots_of_formats_3_and_4() {
+    let journal = Journal::default();
+
+    journal.append_state(&StateUpdate { revision: Revision::new(5), ..Default::default() });
+    journal.append(Change::Floor { volume_id: VOLUME_ID, group_id: GROUP_ID, floor: FLOOR });
+    journal.append(Change::SweptLayers { volume_id: VOLUME_ID, merged_layer_count: 3 });
+    let boot = LogPosition { boot_count: 4, sequence: 5, boot_id: 6 };
+    journal.append(Change::Membership(MetadataChange::AddBoot(boot)));
+    journal.append(Change::InheritedSlots(40));
+    let member = Member { node_id: NodeId::new(2), incarnation: Incarnation::new(3) };
+    let (grantor, grantee, revision) = (member, member, Revision::new(5));
+    let limit = PendingLimit { version_count: 16, revision };
+    let held = HeldLimit { grantor, grantee, sequence: 11, limit, is_suspended: true };
+    journal.append(Change::Limits(LimitChange::SetHeld(held)));
+    let issued =
+        IssuedLimit { grantor, grantee, expected_sequence: 11, revision, retained_slots: 17 };
+    journal.append(Change::Limits(LimitChange::SetIssued(issued)));
+    journal.append(Change::Limits(LimitChange::RemoveIssued(NodeId::new(9))));
+    let (floor, exceptions) = (FLOOR.next(), [(GROUP_ID, FLOOR)].into());
+    let (volume_id, excluded_ids) = (VOLUME_ID, [3].into());
+    journal.append(Change::MergedFloor { volume_id, floor, exceptions, excluded_ids });
+    let account = RowAccount { grantor: member, grantee: member, account_id: 12 };
+    let grant = RowGrant { account, spent_total: 13, limit: 14 };
+    journal.append(Change::Rows(LedgerChange::SetIssued(grant)));
+    journal.append(Change::Rows(LedgerChange::SetHeld(HeldGrant { grant, final_total: 5 })));
+    journal.append(Change::Rows(LedgerChange::RemoveIssued(member.node_id)));
+    journal.append(Change::Rows(LedgerChange::SetUnconfirmed(Some(member.node_id), 15)));
+
+    journal.append_metadata(MetadataChange::SetUncertifiedVotes(true));
+    let (record, snapshot) =
+        (journal.queue.take(), journal.encode_snapshot(&ClusterState::default()));
+
+    for bytes in [&record, &snapshot[..], FORMAT_3_RECORD, FORMAT_3_SNAPSHOT] {
+        let recovered = recover_journal(bytes).unwrap();
+        assert_eq!(
+            recovered.encode_snapshot(&ClusterState::default()),
+            snapshot,
+            "bytes={bytes:?}"
+        );
+        let floors = [8, 3, 0].map(|index| recovered.get_floor(VOLUME_ID, GroupId::new(index)));
+        assert_eq!(floors, [FLOOR, AttachEpoch::ZERO, FLOOR.next()]);
+    }
+}
+
+#[test]
+fn recovers_record_of_format_version_1() {
+    #[rustfmt::skip]
+    let record = [
+        1,                             // format version
+        0, 0, 5, 0, 0, 0, 0, 0, 0, 0,  // state update to revision 5
+        1, 1, 7, 1, 8, 9, 1, 7, 3,     // contents: floors and swept layers
+        0, 1, 4, 5, 6, 0, 0,           // contents: membership
+        40, 1, 2, 2, 3, 11,            // contents: reservation bound and fences
+        2, 3, 40,                      // reservation bound
+        2, 4, 2, 3, 11,                // reservation fence
+        2, 5, 0, 2, 3, 2, 3, 12, 13, 14, // issued rows
+        2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
+        2, 5, 1, 2,                    // removal of the issued rows
+        2, 5, 3, 1, 2, 15,             // unconfirmed rows
+        2, 6, 7, 10, 1, 1, 8, 9,       // default floor with one exception
+    ];
+
+    let journal = recover_journal(&record).unwrap();
+
+    assert_eq!(journal.get_floor(VOLUME_ID, GROUP_ID), FLOOR);
+    assert_eq!(journal.get_floor(VOLUME_ID, GroupId::ZERO), FLOOR.next());
+    assert_eq!(journal.get_swept_layer_count(VOLUME_ID), 3);
+    assert_eq!(journal.limit_ledger().inherited_slots, 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_no_complete_revision_after_damage_also_in_later_starts() {
+    let disk = MemoryDisk::new(1);
+    let open_store = async || {
+        let config = StoreConfig::with_slot_count(ClusterId::new(1), 1, 20, 1);
+        Store::open(Rc::new(disk.clone()), config).await.unwrap()
+    };
+    let recover_state = |recovery: Recovery| {
+        let mut state = ClusterState::default();
+        (Journal::recover(&recovery, |update| drop(state.merge(update))).unwrap(), state)
+    };
+    let start_node = async |outcome| {
+        let (store, recovery) = open_store().await;
+        let (journal, state) = recover_state(Recovery { outcome, ..recovery });
+        match outcome {
+            Empty => journal
+                .append_state(&StateUpdate { revision: Revision::new(5), ..Default::default() }),
+            _ => journal.append(Change::InheritedSlots(0)),
+        }
+        journal.write_queue(&store, &state).unwrap();
+        store.flush().await.unwrap();
+        state.revision().get()
+    };
+
+    let mut revisions = Vec::new();
+    for outcome in [Empty, Intact, Damaged, Intact] {
+        revisions.push(LocalSet::new().run_until(start_node(outcome)).await);
+        disk.close_files();
+    }
+
+    assert_eq!(revisions, [0, 5, 0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovers_snapshot_that_exceeds_allocated_space() {
+    let disk = MemoryDisk::new(1);
+    let open_store = async || {
+        let config = StoreConfig::with_slot_count(ClusterId::new(1), 1, 200, 1);
+        Store::open(Rc::new(disk.clone()), config).await.unwrap()
+    };
+    let (journal, state) = (Journal::default(), ClusterState::default());
+    let write_journal = async {
+        let (store, _) = open_store().await;
+        for index in 0..store.get_max_state_bytes() as u32 {
+            let (volume_id, group_id) = (VolumeId::new(index / 100), GroupId::new(index % 100));
+            journal.append(Change::Floor { volume_id, group_id, floor: FLOOR });
+        }
+        assert!(journal.encode_snapshot(&state).len() as u64 > store.get_max_state_bytes());
+        journal.write_queue(&store, &state).unwrap();
+        store.flush().await.unwrap();
+    };
+
+    LocalSet::new().run_until(write_journal).await;
+
+    disk.crash();
+    let (_, recovery) = LocalSet::new().run_until(open_store()).await;
+    let recovered = Journal::recover(&recovery, drop).unwrap();
+    assert_eq!(recovered.encode_snapshot(&state), journal.encode_snapshot(&state));
+}
+
+#[test]
+fn refuses_journal_of_another_format_version() {
+    let result = recover_journal(&[5]);
+
+    assert!(matches!(result, Err(NodeError::UnsupportedJournalVersion { stored_version: 5, .. })));
+}
