@@ -1,5 +1,6 @@
 //! Administration: operator commands, status, and inspection of the stored copies.
 
+mod access;
 mod availability;
 mod capacity;
 mod copies;
@@ -24,9 +25,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
-    AdminCommand, AdminReply, Administer, ControlError, ControlReply, FetchLatestState,
-    ListOpenVolumes, ListPools, ListProcesses, NodeCommand, OpenTarget, OpenVolumes, PoolStatus,
-    ProcessStatus, VolumeCommand,
+    AdminCommand, AdminReply, Administer, ControlError, ControlReply, FetchLatestState, ListPools,
+    ListProcesses, NodeCommand, OpenTarget, PoolStatus, ProcessStatus, VolumeCommand,
 };
 use qblock_protocol::{
     BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, VolumeEntry, VolumeId,
@@ -34,6 +34,7 @@ use qblock_protocol::{
 use qblock_quorum::{Cluster, ControllersUnavailable};
 use qblock_rpc::{Connection, Refusal, RpcError};
 
+pub use self::access::{GatewayState, GatewaySummary};
 pub use self::availability::Availability;
 pub use self::capacity::Capacity;
 pub use self::forecast::Forecast;
@@ -133,8 +134,7 @@ impl Admin {
 
     /// Runs `command` and merges the entries that it changed into the cached state.
     ///
-    /// Returns the volume that the command created, or else the one that it named. A transfer that
-    /// only withdraws a permission returns `None`.
+    /// Returns the volume that the command created, or else the one that it named.
     pub async fn run_command(&self, command: AdminCommand) -> Result<Option<VolumeId>, AdminError> {
         self.run_command_in_pool(command, None).await
     }
@@ -145,6 +145,15 @@ impl Admin {
         command: AdminCommand,
         pool: Option<String>,
     ) -> Result<Option<VolumeId>, AdminError> {
+        Ok(self.run_request(command, pool).await?.volume_id)
+    }
+
+    /// Returns the reply that completed `command`.
+    async fn run_request(
+        &self,
+        command: AdminCommand,
+        pool: Option<String>,
+    ) -> Result<AdminReply, AdminError> {
         self.check_announcements(&command).await?;
         let mut request = Administer { pool, ..Administer::new(0, command) };
         loop {
@@ -156,7 +165,7 @@ impl Admin {
                 reply => reply?,
             };
             let fence = reply.get_fence();
-            let AdminReply { volume_id, update, needs_fence } = reply;
+            let AdminReply { volume_id, update, needs_fence, .. } = reply.clone();
             self.cluster.merge_state(update.clone());
             if !needs_fence && !changes_fence(&request.command) {
                 if request.command.records_deletion_intent() {
@@ -164,11 +173,11 @@ impl Admin {
                 } else {
                     self.push_change(&request.command, update, volume_id).await?;
                 }
-                return Ok(volume_id);
+                return Ok(reply);
             }
             let volume = update.volumes.first();
             let locked_names = (volume.filter(|_| is_forced_revert(&request.command)))
-                .map(|volume| Vec::from_iter(volume.locked_gateways.clone()))
+                .map(|volume| access::list_locked_names(volume))
                 .unwrap_or_default();
             request.stored_fence = fence;
             let node_names = self.store_fence(update.clone()).await?;
@@ -184,7 +193,7 @@ impl Admin {
                     // The revert is complete. This only frees the former head before the next command.
                     self.wait_for_deletion(&request, volume_id, &update).await.ok();
                 }
-                return Ok(volume_id);
+                return Ok(reply);
             }
         }
     }
@@ -272,11 +281,6 @@ impl Admin {
         Ok(())
     }
 
-    /// Lists the clients that have each volume open.
-    pub async fn fetch_open_volumes(&self) -> Result<OpenVolumes, AdminError> {
-        self.query_leader(&ListOpenVolumes).await
-    }
-
     pub async fn fetch_volume(&self, name: &str) -> Result<Arc<VolumeEntry>, AdminError> {
         let volume = self.fetch_state().await?.find_volume(name).cloned();
         volume.ok_or_else(|| ControlError::VolumeNotFound { name: name.into() }.into())
@@ -346,12 +350,16 @@ impl Admin {
     }
 }
 
-/// Returns whether clients that have not learned of `command` must be stopped by the nodes.
+/// Returns whether the nodes must stop the clients that have not learned of `command`, or tell one
+/// that opens the volume without the controllers (W5).
 fn changes_fence(command: &AdminCommand) -> bool {
     matches!(
         command,
         AdminCommand::Volume {
-            command: VolumeCommand::Revert { .. } | VolumeCommand::ForceDetach,
+            command: VolumeCommand::Revert { .. }
+                | VolumeCommand::ForceDetach
+                | VolumeCommand::Detach { is_forced: true, .. }
+                | VolumeCommand::Resize { .. },
             ..
         }
     )

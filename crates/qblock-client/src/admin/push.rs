@@ -174,12 +174,10 @@ fn must_survive_rebuild(command: &AdminCommand) -> bool {
         command,
         AdminCommand::Node { .. }
             | AdminCommand::RemoveNodes { .. }
+            | AdminCommand::UnlockVolumes { .. }
             | AdminCommand::CreateHold { .. }
             | AdminCommand::ReleaseHold { .. }
-            | AdminCommand::Volume {
-                command: VolumeCommand::Transfer { .. } | VolumeCommand::Unlock,
-                ..
-            }
+            | AdminCommand::Volume { command: VolumeCommand::Unlock, .. }
     )
 }
 

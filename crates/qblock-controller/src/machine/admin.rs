@@ -49,9 +49,9 @@ impl StateMachine {
     }
 
     pub(super) fn apply_admin_request(&mut self, request: AdminRequest) -> CommandResult {
-        let AdminRequest { request, unix_seconds, silent_names } = request;
+        let AdminRequest { request, unix_seconds, survey } = request;
         let Administer { request_id, command, pool, stored_fence } = request;
-        let context = CommandContext { request_id, pool, stored_fence, unix_seconds, silent_names };
+        let context = CommandContext { request_id, pool, stored_fence, unix_seconds, survey };
         self.run_once(request_id, |machine| machine.apply_admin_command(command, context))
     }
 
@@ -80,6 +80,12 @@ impl StateMachine {
                 let name = self.get_incomplete_volume(volume_id)?.name.clone();
                 let command = VolumeCommand::Delete { is_forced: false };
                 self.apply_volume_command(name, command, context)
+            }
+            AdminCommand::Volume { name, command: VolumeCommand::Unlock } => {
+                self.unlock_name(name, &context.survey)
+            }
+            AdminCommand::UnlockVolumes { ends_stale_claims } => {
+                Ok(self.unlock_all_names(ends_stale_claims))
             }
             AdminCommand::Volume { name, command } => {
                 self.apply_volume_command(name, command, context)
@@ -136,9 +142,7 @@ impl StateMachine {
         if role == Role::Gateway {
             self.gateway_names.remove(name);
             self.stopped_gateway_names.remove(name);
-            if self.is_version_3 {
-                self.end_sessions(|session| session.name == name);
-            }
+            self.end_claims(|claim| claim.is_gateway && claim.owner.name == name);
         }
         self.state.publish_revocation(role, name);
         Ok(Output::Done)
@@ -155,11 +159,7 @@ impl StateMachine {
             "a hold must last between 1 second and {MAX_HOLD_DAYS} days, not {duration:?}"
         );
         self.check_hold_scope(&scope)?;
-        if self.is_version_3 {
-            self.hold_remaining_seconds.insert(scope.clone(), 1 + duration.as_secs());
-        } else {
-            self.holds.retain(|_, expires_unix_seconds| *expires_unix_seconds > unix_seconds);
-        }
+        self.hold_remaining_seconds.insert(scope.clone(), 1 + duration.as_secs());
         // `unix_seconds` is rounded down, and the hold must not end early.
         self.holds.insert(scope, unix_seconds + 1 + duration.as_secs());
         Ok(Output::Done)

@@ -5,12 +5,14 @@ use std::iter::successors;
 
 use qblock_protocol::message::control::{ControlError, OpenTarget, VolumeCommand};
 use qblock_protocol::{
-    AttachEpoch, BLOCK_BYTES, Parent, Snapshot, VolumeEntry, VolumeId, VolumeLimits, guard,
+    AttachEpoch, BLOCK_BYTES, ClaimState, Parent, Snapshot, VolumeEntry, VolumeId, VolumeLimits,
+    guard,
 };
 
+use super::access::{check_closed, check_no_active_claim};
 use super::deletion::check_not_deleting;
 use super::snapshot::get_snapshot;
-use super::{CommandResult, Output, StateMachine};
+use super::{CommandResult, Output, StateMachine, Survey};
 use crate::validation::{ensure_argument, ensure_value, validate_name, validate_volume_size};
 
 /// Limit on volumes, snapshots and reverts together. It keeps the whole state within one frame.
@@ -26,7 +28,7 @@ pub(super) struct CommandContext {
     pub pool: Option<String>,
     pub stored_fence: Option<(VolumeId, AttachEpoch)>,
     pub unix_seconds: u64,
-    pub silent_names: BTreeSet<String>,
+    pub survey: Survey,
 }
 
 impl StateMachine {
@@ -44,15 +46,14 @@ impl StateMachine {
             return Ok(obstacle);
         }
         self.last_volume_id = self.last_volume_id.next();
-        let creation_id = if self.is_version_3 { context.request_id } else { 0 };
         let is_locked =
             guard!("D7.lock-new-volumes") && self.cluster().gateways().value.locks_new_volumes;
-        self.state.publish_volumes([VolumeEntry {
+        self.publish_named_volume(VolumeEntry {
             volume_id: self.last_volume_id,
             permitted_gateways: is_locked.then(BTreeSet::new),
-            creation_id,
+            creation_id: context.request_id,
             ..volume
-        }]);
+        });
         Ok(Output::Volume(self.last_volume_id))
     }
 
@@ -87,8 +88,10 @@ impl StateMachine {
             VolumeCommand::Delete { is_forced } => {
                 self.check_no_clones(&volume, None)?;
                 if !is_forced {
-                    self.check_closed(&volume, OpenTarget::Snapshot)?;
+                    check_closed(&volume, OpenTarget::Snapshot)?;
                 }
+                self.revoke_writers(&mut volume, ClaimState::Displaced);
+                self.raise_attach_epoch(&mut volume);
                 return Ok(self.begin_deletion(volume, None));
             }
             VolumeCommand::Clone { snapshot_name, clone_name: name, is_multi_attach } => {
@@ -96,9 +99,24 @@ impl StateMachine {
                 let clone = VolumeEntry { name, is_multi_attach, pool, ..VolumeEntry::default() };
                 return self.clone_snapshot(&volume, &snapshot_name, clone, &context);
             }
-            VolumeCommand::Transfer { gateway_name } => {
-                return self.permit_transfer(&volume, gateway_name);
+            VolumeCommand::Attach { gateway_name, is_forced } => {
+                return self.issue_attachment(volume, gateway_name, is_forced, &context);
             }
+            VolumeCommand::Detach { gateway_name, is_forced } => {
+                return self.detach_gateways(
+                    volume,
+                    gateway_name.as_deref(),
+                    is_forced,
+                    &context.survey,
+                );
+            }
+            VolumeCommand::ForceDetach => {
+                return self.detach_gateways(volume, None, true, &context.survey);
+            }
+            VolumeCommand::Transfer { gateway_name, source_name } => {
+                return self.transfer_volume(volume, source_name, gateway_name, &context.survey);
+            }
+            VolumeCommand::Unlock => return self.unlock_name(volume.name, &context.survey),
             VolumeCommand::CreateSnapshot { snapshot_name } => {
                 return self.create_snapshot(volume, snapshot_name, None, &context);
             }
@@ -124,36 +142,20 @@ impl StateMachine {
                 volume.pool = pool.unwrap_or(volume.pool);
                 volume.pool.as_deref().map(|name| self.get_pool(name)).transpose()?;
             }
-            VolumeCommand::ForceDetach => self.force_detach(&mut volume, context.silent_names),
-            VolumeCommand::Unlock => {
-                volume.locked_gateways.clear();
-                volume.displaced_sessions.clear();
-                volume.rebuild_takeovers.clear();
-                if std::mem::take(&mut volume.has_unrecorded_guests) {
-                    self.open_volumes
-                        .retain_records(volume.volume_id, |_, record| !record.is_upgraded_writer);
-                    volume.is_open_after_detach = self.is_open_after_detach(&volume);
-                }
-                if self.is_version_3 {
-                    volume.unlock_count = volume.unlock_count.saturating_add(1);
-                    volume.sessions_open_at_unlock =
-                        self.list_sessions(volume.volume_id, |record| record.is_gateway);
-                }
-                // A remaining record is that of a running gateway, whose guest has not stopped.
-                let users = self.iter_former_users(&volume);
-                volume.former_user_names = users.map(|(user, _)| user.name.clone()).collect();
-                volume.unlocked_layer_id = self.is_version_3.then_some(volume.head_layer_id);
-            }
             VolumeCommand::Rename { new_name } | VolumeCommand::ForceRename { new_name } => {
                 self.check_new_name(&new_name)?;
                 check_complete(&volume)?;
-                self.check_closed(&volume, OpenTarget::Head)?;
+                check_closed(&volume, OpenTarget::Head)?;
+                // A gateway's client of a snapshot reconnects to the name too.
+                check_no_active_claim(&volume, |claim| claim.is_gateway)?;
                 if let Some(obstacle) = self.find_name_obstacle(&new_name, &context) {
                     return Ok(obstacle);
                 }
-                self.record_former_name(&volume);
+                self.retire_claims(&mut volume);
                 self.release_name(volume.name.clone(), &volume);
-                (volume.name, volume.unlocked_layer_id) = (new_name, None);
+                let volume_id = volume.volume_id;
+                self.publish_named_volume(VolumeEntry { name: new_name, ..volume });
+                return Ok(Output::Volume(volume_id));
             }
         }
         Ok(self.publish_volume(volume))
@@ -173,15 +175,11 @@ impl StateMachine {
     }
 
     /// The second revision of a volume's deletion (D6).
-    pub(super) fn delete_volume(&mut self, volume: VolumeEntry) {
+    pub(super) fn delete_volume(&mut self, mut volume: VolumeEntry) {
         let volume_id = volume.volume_id;
-        self.record_former_name(&volume);
+        self.retire_claims(&mut volume);
         self.release_name(volume.name.clone(), &volume);
-        self.transfers.remove(&volume_id);
-        self.transfer_revisions.remove(&volume_id);
         self.unclean_revisions.remove(&volume_id);
-        self.client_attached_ids.remove(&volume_id);
-        self.open_volumes.retain_records(volume_id, |_, record| record.former_name.is_some());
         self.state.publish_deletion(volume_id);
     }
 

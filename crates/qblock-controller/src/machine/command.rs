@@ -3,24 +3,19 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
-    AddBlockLoss, Administer, Attach, ChangeRefusal, ChangeRequest, ControlError, DecidedChange,
-    Detach, Hold, HolderAction, NodeDescription, Reattach, ReportEndedSessions, ReportOpenVolumes,
+    AddBlockLoss, Administer, Attach, AttachWriter, ChangeRefusal, ChangeRequest, ControlError,
+    DecidedChange, Detach, Hold, HolderAction, NodeDescription, ReportClaims,
 };
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
-    AttachEpoch, ClusterState, GroupEpoch, GroupId, HistoryId, HistorySummary, Holder, Liveness,
-    Member, NodeId, REPLICA_COUNT, Revision, StateUpdateV1, StateUpdateV2, VolumeEntry, VolumeId,
+    AttachEpoch, ClaimId, ClusterState, GroupEpoch, GroupId, HistoryId, HistorySummary, Holder,
+    Liveness, Member, NodeId, REPLICA_COUNT, Revision, VolumeEntry, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::upgrade::UpgradeEvidence;
-use super::version_1::AdminRequestV1;
-use super::version_2::ReportOpenVolumesV2;
+use super::{AccessChange, Survey};
 
 /// `sender` is the node that sent a request, or `None` for an administrator.
-///
-/// A controller replays its log at each start, so every variant keeps its position, encoding and
-/// effect. Only logs of format version 1 contain those that end in `V1`, and likewise for `V2`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     RegisterNode {
@@ -48,14 +43,31 @@ pub(crate) enum Command {
     },
     /// Detaches any holder of the expected epoch uncleanly.
     Attach(Attach),
-    Detach(Detach),
-    RenewAttachmentV1 {
+    ReportClaims {
+        report: ReportClaims,
+        is_gateway: bool,
+    },
+    /// Ends these claims, whose owners are no gateways and whose sessions have ended.
+    EndLeasedClaims(BTreeSet<ClaimId>),
+    /// Detaches any other holder of the expected epoch uncleanly.
+    AttachWriter {
+        request: AttachWriter,
+        is_gateway: bool,
+        survey: Survey,
+    },
+    /// `is_silent` is set if the leader fences the holder, which cancels a bare name's transfer (W6).
+    Detach {
         detach: Detach,
-        snapshots: Vec<AdminRequestV1>,
+        is_silent: bool,
+    },
+    /// Like an unclean `Detach`, and keeps the entry's revision. A leader that may have been rolled
+    /// back thereby hides no evidence of that.
+    FenceWithoutRevision {
+        detach: Detach,
+        is_silent: bool,
     },
     /// Clears the unclean marks that were set at or before this revision.
     ClearUncleanMarks(Revision),
-    AdministerV1(AdminRequestV1),
     /// Records a refusal by the leader, so that a delayed duplicate of the request is refused too.
     RefuseRequest {
         request_id: u64,
@@ -66,13 +78,10 @@ pub(crate) enum Command {
         node_name: String,
         revision: Revision,
     },
-    RestoreV1(Box<StateUpdateV1>),
-    RestoreV2(Box<StateUpdateV2>),
     RenewAttachment {
         detach: Detach,
         snapshots: Vec<AdminRequest>,
     },
-    Administer(AdminRequest),
     /// Records the measured usage of the named pools.
     SetPoolUsage(Vec<(String, u64)>),
     /// Adds a gateway to those that are expected to run, or removes it.
@@ -80,31 +89,10 @@ pub(crate) enum Command {
         name: String,
         is_present: bool,
     },
-    SetOpenVolumesV2 {
-        report: ReportOpenVolumesV2,
-        is_gateway: bool,
-    },
-    /// Records that these silent sessions no longer have the volume open.
-    CloseVolume(VolumeId, Vec<Holder>),
     /// Deletes the temporary snapshots of these sessions, which have ended.
     DeleteTemporarySnapshots(BTreeSet<Holder>),
-    /// Wraps every command that format version 3 logs. An unwrapped command has the effect that it
-    /// had in version 2.
-    Version3(Box<Command>),
     /// Replaces a lost or empty state with one that was rebuilt from the nodes' copies.
     Restore(Box<ClusterState>),
-    SetOpenVolumes {
-        report: ReportOpenVolumes,
-        is_gateway: bool,
-    },
-    /// Like `Attach`. It also displaces `silent_sessions`, which have the volume open.
-    AttachWriter {
-        request: Attach,
-        is_gateway: bool,
-        silent_sessions: BTreeSet<Holder>,
-    },
-    /// Ends the records of these sessions, whose processes have exited and are no gateways.
-    EndSessions(BTreeSet<Holder>),
     /// Has no effect once a node has registered.
     StartHistory(HistoryId),
     /// Stops all service if the node's history outweighs that of this log.
@@ -121,39 +109,17 @@ pub(crate) enum Command {
     /// Records that two members of one group have all changes up to this revision, and completes the
     /// deletion intents among them (D6).
     SetDistributedRevision(Revision),
-    /// Ends the attachment uncleanly, and keeps the entry's revision. A leader that may have been
-    /// rolled back thereby hides no evidence of that.
-    FenceWithoutRevision(Detach),
     /// Gives the results of `FenceWithoutRevision` a revision, so that every process receives them.
     PublishFences,
-    /// Marks the records of these absent sessions, whose gateways run, as superseded.
-    SupersedeRecords(VolumeId, Vec<Holder>),
-    /// Precedes the fence of a gateway that holds the volume without an open record.
-    RecordSilentHolder(VolumeId, Holder),
     /// Records the remaining seconds of each hold, unless it was replaced. Zero ends it.
     CountDownHolds(Vec<(Hold, u64)>),
-    /// Like `Administer`, with the name in the caller's certificate.
+    /// An operator's command, with the name in the caller's certificate.
     AdministerAs {
         author_name: String,
         request: AdminRequest,
     },
-    SetClientStates(ReportEndedSessions),
-    /// Like `Detach` and `AttachWriter`.
-    ReattachWriter {
-        request: Reattach,
-        is_gateway: bool,
-        silent_sessions: BTreeSet<Holder>,
-    },
-    /// Protects the guests of an earlier version. Has no effect if that was done.
-    FinishUpgrade(UpgradeEvidence),
-    /// Cancels the transfer that the request would complete, and displaces these sessions.
-    DisplaceDestination(Attach, BTreeSet<Holder>),
-    /// Precedes a transfer. Sets `was_absent_at_transfer` for exactly these sessions.
-    MarkAbsentSessions(VolumeId, BTreeSet<Holder>),
     /// Lists the volumes that a forced rebuild has omitted, as that rebuild would have.
     AdoptVolumes(Vec<VolumeEntry>),
-    /// Makes the writer a reader if it has released this attachment, and no other has followed.
-    DemoteWriter(VolumeId, AttachEpoch),
     AddBlockLoss {
         sender_id: NodeId,
         request: AddBlockLoss,
@@ -172,9 +138,7 @@ pub(crate) struct NodeRegistration {
 pub(crate) struct AdminRequest {
     pub request: Administer,
     pub unix_seconds: u64,
-    /// The clients that have the volume open and did not answer the leader. Empty since
-    /// format version 3.
-    pub silent_names: BTreeSet<String>,
+    pub survey: Survey,
 }
 
 pub(crate) type CommandResult = Result<Output, ControlError>;
@@ -197,4 +161,7 @@ pub(crate) enum Output {
     /// The command has not run. It needs the volume's current entry on a majority of every group.
     FenceRequired(VolumeId),
     Revision(Revision),
+    /// `AttachWriter` has granted this epoch.
+    Attached(AttachEpoch),
+    Access(AccessChange),
 }

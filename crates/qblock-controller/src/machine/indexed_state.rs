@@ -17,8 +17,8 @@ use super::invariants::assert_valid_update;
 const RECENT_UPDATE_COUNT: usize = 256;
 /// Covers 16,383 nodes, a million groups and 268 million revisions.
 const ENCODED_GROUP_BYTES: usize = 19;
-/// A gateway name of 64 bytes, a session identifier, and the growth of the entry's counters.
-const ENCODED_HOLDER_BYTES: usize = 84;
+/// A holder and a claim, each with a gateway name of 64 bytes, and the growth of the entry's counters.
+const ENCODED_WRITER_BYTES: usize = 196;
 
 /// Each `publish_*` call that changes something issues one revision.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -238,8 +238,8 @@ fn measure_encoded_bytes(entry: &impl Serialize) -> usize {
 }
 
 fn estimate_volume_bytes(volume: &VolumeEntry) -> usize {
-    let holder_bytes = measure_encoded_bytes(&(&volume.holder, &volume.ended_attachment));
-    measure_encoded_bytes(volume) + ENCODED_HOLDER_BYTES.saturating_sub(holder_bytes)
+    let writer_bytes = measure_encoded_bytes(&(&volume.holder, &volume.claims));
+    measure_encoded_bytes(volume) + ENCODED_WRITER_BYTES.saturating_sub(writer_bytes)
 }
 
 fn count_catalog_entries(volume: &VolumeEntry) -> usize {

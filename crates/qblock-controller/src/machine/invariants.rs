@@ -58,8 +58,7 @@ fn assert_valid_volume(previous: &VolumeEntry, next: &VolumeEntry) {
     let is_mark_new = next.unclean_epoch.is_some() && next.unclean_epoch != previous.unclean_epoch;
     let needs_new_epoch = has_new_holder
         || is_mark_new
-        || (next.head_layer_id, next.parent) != (previous.head_layer_id, previous.parent)
-        || !next.locked_gateways.is_subset(&previous.locked_gateways);
+        || (next.head_layer_id, next.parent) != (previous.head_layer_id, previous.parent);
     assert!(
         next.attach_epoch >= previous.attach_epoch && next.head_layer_id >= previous.head_layer_id,
         "an attach epoch or layer is reused: previous={previous:?} next={next:?}"
@@ -75,12 +74,12 @@ fn assert_valid_volume(previous: &VolumeEntry, next: &VolumeEntry) {
         "an attachment ends without a detach or a mark (R5): previous={previous:?} next={next:?}"
     );
     assert!(
-        !has_new_holder
-            || next
-                .holder
-                .as_ref()
-                .is_none_or(|holder| !next.locked_gateways.contains(&holder.name)),
-        "a locked gateway attaches: next={next:?}"
+        next.claims.iter().all(|claim| {
+            let was_stale =
+                previous.find_claim(claim.claim_id).is_some_and(|it| it.state.is_stale());
+            claim.state.is_stale() || !was_stale
+        }),
+        "a stale claim becomes active (W3): previous={previous:?} next={next:?}"
     );
     assert!(
         next.size_bytes >= previous.size_bytes || previous.is_incomplete,

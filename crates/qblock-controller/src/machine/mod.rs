@@ -1,12 +1,12 @@
 //! The replicated state machine. Applying a command depends on nothing but the state.
 
+mod access;
 mod admin;
 mod attachment;
 mod authors;
 mod catalog;
 mod command;
 mod deletion;
-mod ended_sessions;
 mod flatten;
 mod gateway_table;
 mod group;
@@ -16,41 +16,27 @@ mod invariants;
 mod labels;
 mod losses;
 mod node;
-mod open_volumes;
 mod pool;
 mod released_names;
 mod restore;
 mod settings;
 mod snapshot;
-#[cfg(test)]
-mod tests;
-mod transfer;
-mod upgrade;
-mod version_1;
-mod version_2;
-mod volume_users;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qblock_protocol::message::control::{ControlError, HoldScope};
 use qblock_protocol::{
-    ClusterState, GroupId, Holder, Incarnation, LayerId, NodeId, Revision, StateUpdate, VolumeId,
+    ClusterState, GroupId, Holder, Incarnation, LayerId, NodeId, Revision, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::attachment::check_unlocked;
+use self::access::ReportSequences;
+pub(crate) use self::access::{AccessChange, ClientStatus, Survey, check_closed};
 pub(crate) use self::command::{AdminRequest, Command, CommandResult, NodeRegistration, Output};
 use self::indexed_state::IndexedState;
 use self::node::Registration;
-use self::open_volumes::OpenVolumeTable;
-pub(crate) use self::open_volumes::Usage;
 use self::released_names::NameRelease;
 pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds, fence_volume};
-use self::upgrade::UpgradeState;
-#[cfg(any(test, feature = "raft"))]
-pub(crate) use self::version_1::StateMachineV1;
-#[cfg(any(test, feature = "raft"))]
-pub(crate) use self::version_2::StateMachineV2;
 use crate::witness::WitnessTable;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,10 +49,6 @@ pub(crate) struct StateMachine {
     incarnation_floor: Incarnation,
     registrations: BTreeMap<NodeId, Registration>,
     witnesses: WitnessTable,
-    /// Name of the gateway to which each volume may be handed over once.
-    transfers: BTreeMap<VolumeId, String>,
-    /// The last revision before each volume's latest transfer was permitted.
-    transfer_revisions: BTreeMap<VolumeId, Revision>,
     /// Revision at which each volume's current unclean mark was set.
     unclean_revisions: BTreeMap<VolumeId, Revision>,
     /// Expiry of each maintenance hold, in Unix seconds on the clock of the leader that created it.
@@ -78,34 +60,22 @@ pub(crate) struct StateMachine {
     loss_evidence: Option<String>,
     /// Gateways that are expected to run.
     gateway_names: BTreeSet<String>,
-    open_volumes: OpenVolumeTable,
+    report_sequences: ReportSequences,
     /// The session that owns each temporary snapshot.
     temporary_snapshots: BTreeMap<(VolumeId, LayerId), Holder>,
-    /// The volumes whose latest attachment was not a gateway's.
-    client_attached_ids: BTreeSet<VolumeId>,
     released_names: BTreeMap<String, NameRelease>,
     /// Two members of one group have all changes up to this revision.
     distributed_revision: Revision,
-    /// Lacks the holds of earlier versions, until a leader has counted them down.
     hold_remaining_seconds: BTreeMap<HoldScope, u64>,
     authors: authors::Authors,
-    /// Gateways that were shut down. They can start again without reaching the controllers.
+    /// Gateways that have recorded their stop, and so have no clients.
     stopped_gateway_names: BTreeSet<String>,
-    upgrade: UpgradeState,
     /// The groups that have had no majority since the volumes received a loss for them.
     rebuilding_group_ids: BTreeSet<GroupId>,
-    /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
-    /// did not have must depend on it, or replaying an old log would change the state.
-    #[serde(skip)]
-    is_version_3: bool,
 }
 
 impl StateMachine {
     pub fn apply_command(&mut self, command: Command) -> CommandResult {
-        self.is_version_3 = matches!(command, Command::Version3(_));
-        if !self.is_version_3 {
-            self.record_upgrade_evidence(&command);
-        }
         let may_change_gateway_table = command.may_change_gateway_table();
         let result = self.dispatch_command(command);
         if may_change_gateway_table {
@@ -115,14 +85,7 @@ impl StateMachine {
     }
 
     fn dispatch_command(&mut self, command: Command) -> CommandResult {
-        if !matches!(
-            command,
-            Command::Version3(_)
-                | Command::BeginRebuild { .. }
-                | Command::Restore(_)
-                | Command::RestoreV1(_)
-                | Command::RestoreV2(_)
-        ) {
+        if !matches!(command, Command::BeginRebuild { .. } | Command::Restore(_)) {
             self.check_not_lost()?;
         }
         match command {
@@ -143,21 +106,30 @@ impl StateMachine {
                 return Ok(Output::RaisedGroups(self.raise_epochs(sender, groups)));
             }
             Command::Attach(request) => self.attach_volume(request)?,
-            Command::Detach(request) => self.detach_volume(&request),
-            Command::FenceWithoutRevision(request) => self.fence_without_revision(&request),
+            Command::ReportClaims { report, is_gateway } => {
+                self.apply_claim_report(report, is_gateway)
+            }
+            Command::EndLeasedClaims(claim_ids) => {
+                self.end_claims(|claim| !claim.is_gateway && claim_ids.contains(&claim.claim_id));
+            }
+            Command::AttachWriter { request, is_gateway, survey } => {
+                return self.attach_writer(request, is_gateway, &survey);
+            }
+            Command::Detach { detach, is_silent } => self.detach_volume(&detach, is_silent),
+            Command::FenceWithoutRevision { detach, is_silent } => {
+                self.fence_without_revision(&detach, is_silent)
+            }
             Command::AddBlockLoss { sender_id, request } => {
                 self.add_block_loss(sender_id, request)?
             }
             Command::PublishFences => self.publish_fences(),
-            Command::DemoteWriter(volume_id, epoch) => self.demote_writer(volume_id, epoch),
             Command::AdoptVolumes(volumes) => {
                 volumes.into_iter().for_each(|it| self.adopt_volume(it))
             }
             Command::RenewAttachment { detach, snapshots } => {
-                self.renew_attachment(detach, snapshots, Self::apply_admin_request)?;
+                self.renew_attachment(detach, snapshots)?;
             }
             Command::ClearUncleanMarks(revision) => self.clear_unclean_marks(revision),
-            Command::Administer(request) => return self.apply_admin_request(request),
             Command::RefuseRequest { request_id, error } => {
                 return self.run_once(request_id, |_| Err(error));
             }
@@ -188,53 +160,10 @@ impl StateMachine {
             }
             Command::SetGatewayPresence { name, is_present: false } => {
                 self.gateway_names.remove(&name);
-                self.stopped_gateway_names.extend(self.is_version_3.then_some(name));
-            }
-            Command::SetOpenVolumes { report, is_gateway } => {
-                self.set_open_volumes(&report, is_gateway)
-            }
-            Command::SetOpenVolumesV2 { report, is_gateway } => {
-                self.set_open_volumes_v2(report, is_gateway)
-            }
-            Command::AttachWriter { request, is_gateway, silent_sessions } => {
-                self.attach_writer(request, is_gateway, silent_sessions, false)?
-            }
-            Command::CloseVolume(volume_id, sessions) => self.close_volume(volume_id, &sessions),
-            Command::MarkAbsentSessions(volume_id, sessions) => {
-                self.mark_absent_sessions(volume_id, &sessions)
-            }
-            Command::SupersedeRecords(volume_id, sessions) => {
-                self.supersede_records(volume_id, |session| sessions.contains(session))
-            }
-            Command::DisplaceDestination(request, sessions) => {
-                self.displace_destination(&request, sessions)?
-            }
-            Command::RecordSilentHolder(volume_id, holder) => {
-                self.record_silent_holder(volume_id, holder)
-            }
-            Command::SetClientStates(report) => self.set_client_states(&report),
-            Command::ReattachWriter { request, is_gateway, silent_sessions } => {
-                self.reattach_writer(request, is_gateway, silent_sessions)?
-            }
-            Command::EndSessions(sessions) => {
-                self.end_sessions(|session| sessions.contains(session))
+                self.stopped_gateway_names.insert(name);
             }
             Command::ClearReleasedNames(revision) => self.clear_released_names(revision),
             Command::DeleteTemporarySnapshots(owners) => self.delete_temporary_snapshots(&owners),
-            Command::RenewAttachmentV1 { detach, snapshots } => {
-                self.renew_attachment(detach, snapshots, Self::apply_admin_request_v1)?;
-            }
-            Command::AdministerV1(request) => return self.apply_admin_request_v1(request),
-            Command::RestoreV1(state) => {
-                self.restore_state(StateUpdate::from(*state).into())?;
-                self.upgrade = UpgradeState::for_snapshot(false);
-            }
-            Command::RestoreV2(state) => {
-                self.restore_state(StateUpdate::from(*state).into())?;
-                self.upgrade = UpgradeState::for_snapshot(true);
-            }
-            Command::FinishUpgrade(evidence) => self.finish_upgrade(evidence),
-            Command::Version3(command) => return self.dispatch_command(*command),
         }
         Ok(Output::Done)
     }
@@ -247,16 +176,16 @@ impl StateMachine {
         &self.state
     }
 
-    pub fn open_volumes(&self) -> &OpenVolumeTable {
-        &self.open_volumes
-    }
-
     pub fn witnesses(&self) -> &WitnessTable {
         &self.witnesses
     }
 
     pub fn iter_gateway_names(&self) -> impl Iterator<Item = &String> {
         self.gateway_names.iter()
+    }
+
+    pub fn is_gateway_stopped(&self, name: &str) -> bool {
+        self.stopped_gateway_names.contains(name)
     }
 
     /// Lists the gateways that have ever reported to the controllers, and were not removed.

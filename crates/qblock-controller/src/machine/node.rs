@@ -82,18 +82,6 @@ impl StateMachine {
             .map(|node| node.quota_bytes)
     }
 
-    /// Adds each configured quota to the map entry of an earlier format, so that a rebuild finds it.
-    pub(super) fn publish_configured_quotas(&mut self) {
-        let nodes = self.cluster().iter_nodes().filter_map(|node| {
-            let configured_quota_bytes =
-                self.registrations.get(&node.node_id)?.configured_quota_bytes;
-            (node.mode != NodeMode::Removed
-                && node.configured_quota_bytes != configured_quota_bytes)
-                .then(|| NodeEntry { configured_quota_bytes, ..node.clone() })
-        });
-        self.state.publish_nodes(nodes.collect());
-    }
-
     pub(super) fn register_node(
         &mut self,
         name: String,
@@ -128,7 +116,7 @@ impl StateMachine {
         };
         node.incarnation = node.incarnation.max(self.incarnation_floor).next();
         node.liveness = Liveness::Up;
-        if self.is_version_3 && is_configuration_lost {
+        if is_configuration_lost {
             // Either value can be the operator's latest, and the lower one exceeds neither.
             node.quota_bytes = node.quota_bytes.min(description.quota_bytes);
         }
@@ -174,15 +162,15 @@ impl StateMachine {
                     Some(reason) if !is_forced => {
                         return Err(ControlError::NodeRequired { name: node.name, reason });
                     }
-                    None if self.is_version_3 && !is_forced && self.has_unavailable_group() => {
+                    None if !is_forced && self.has_unavailable_group() => {
                         let reason =
                             "a group has no majority, and the node can hold the last copies for \
                                       `qblock group rebuild`"
                                 .into();
                         return Err(ControlError::NodeRequired { name: node.name, reason });
                     }
-                    None if self.is_version_3 => Liveness::Down,
-                    _ => Liveness::Dead,
+                    None => Liveness::Down,
+                    Some(_) => Liveness::Dead,
                 };
                 node.mode = NodeMode::Removed;
             }
@@ -293,7 +281,7 @@ impl StateMachine {
             .configured_quota_bytes
             .replace(quota_bytes)
             .or(node.configured_quota_bytes);
-        node.configured_quota_bytes = self.is_version_3.then_some(quota_bytes);
+        node.configured_quota_bytes = Some(quota_bytes);
         if previous_bytes.is_some_and(|previous_bytes| previous_bytes != quota_bytes) {
             node.quota_bytes = quota_bytes;
         }

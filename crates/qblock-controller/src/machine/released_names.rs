@@ -25,7 +25,7 @@ impl StateMachine {
     /// The caller must publish the rename or deletion next.
     pub(super) fn release_name(&mut self, name: String, volume: &VolumeEntry) {
         // No gateway exports an incomplete volume.
-        if self.is_version_3 && !volume.is_incomplete {
+        if !volume.is_incomplete {
             let VolumeEntry { volume_id, attach_epoch, .. } = *volume;
             let revision = self.state.get_next_revision();
             self.released_names.insert(name, NameRelease { volume_id, attach_epoch, revision });

@@ -21,13 +21,10 @@ pub(crate) fn count_rebuilds(revision: Revision) -> u64 {
 /// any layer that they started, so writes that were acknowledged in such a layer stay visible.
 pub(crate) fn fence_volume(volume: &mut VolumeEntry) {
     let unclean_epoch = AttachEpoch::new(volume.attach_epoch.get().saturating_add(REBUILD_MARGIN));
-    // The holder can have renewed its attachment up to this epoch, which keeps its volume open.
     volume.attach_epoch = unclean_epoch;
-    volume.is_open_after_detach |= volume.holder.is_some();
     volume.remove_holder();
     volume.unclean_epoch = Some(unclean_epoch);
     volume.attach_epoch = unclean_epoch.next();
-    volume.rebuild_takeovers.entry(volume.attach_epoch).or_default();
     volume.head_layer_id =
         LayerId::new(volume.head_layer_id.get().saturating_add(REBUILD_MARGIN)).next();
 }
@@ -171,8 +168,6 @@ impl StateMachine {
             "the rebuilt state has an identifier, epoch or revision in the upper half of its range"
         );
         *self = restored;
-        let volume_ids = Vec::from_iter(self.cluster().iter_volumes().map(|it| it.volume_id));
-        volume_ids.into_iter().for_each(|volume_id| self.restore_open_records(volume_id));
         Ok(())
     }
 
@@ -205,7 +200,6 @@ impl StateMachine {
         volume.pool.take_if(|name| self.get_pool(name).is_err());
         self.unclean_revisions.insert(volume_id, self.state.get_next_revision());
         self.state.publish_volumes([volume]);
-        self.restore_open_records(volume_id);
     }
 
     /// Returns whether every counter is far from the overflow that would stop all controllers.

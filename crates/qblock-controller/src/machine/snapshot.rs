@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{ControlError, HolderAction, OpenTarget};
-use qblock_protocol::{Holder, LayerId, Snapshot, VolumeEntry};
+use qblock_protocol::{ClaimState, Holder, LayerId, Snapshot, VolumeEntry};
 
+use super::access::{check_closed, retire_snapshot_claims};
 use super::catalog::{CommandContext, check_complete};
 use super::deletion::check_snapshot_not_deleting;
 use super::released_names::format_snapshot_key;
@@ -86,10 +87,11 @@ impl StateMachine {
         self.raise_attach_epoch(volume);
     }
 
-    pub(super) fn delete_snapshot(&mut self, volume: VolumeEntry, name: &str) -> CommandResult {
+    pub(super) fn delete_snapshot(&mut self, mut volume: VolumeEntry, name: &str) -> CommandResult {
         let snapshot = get_snapshot(&volume, name)?;
         self.check_no_clones(&volume, Some(snapshot))?;
         let layer_id = snapshot.layer_id;
+        retire_snapshot_claims(&mut volume, name);
         Ok(self.begin_deletion(volume, Some(layer_id)))
     }
 
@@ -121,13 +123,13 @@ impl StateMachine {
             (volume.volume_id, get_snapshot(&volume, snapshot_name)?.layer_id);
         self.check_catalog_limit()?;
         if !is_forced {
-            self.check_closed(&volume, OpenTarget::Head)?;
+            check_closed(&volume, OpenTarget::Head)?;
         }
         if volume.holder.is_none() && !context.has_fence(&volume) {
             return Ok(Output::FenceRequired(volume_id));
         }
-        self.cancel_transfer(&mut volume);
-        volume.locked_gateways.extend(self.list_gateways_in_use(&volume));
+        let state = if is_forced { ClaimState::Locked } else { ClaimState::Displaced };
+        self.revoke_writers(&mut volume, state);
         if volume.holder.is_some() {
             self.raise_attach_epoch(&mut volume);
             self.publish_volume(volume);

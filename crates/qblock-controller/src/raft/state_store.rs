@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::TypeConfig;
 use super::database::{DatabaseError, Mutation};
 use super::storage::Storage;
-use crate::encoding::{DecodeError, decode_and_migrate, decode_value, encode_value};
-use crate::machine::{Output, StateMachine, StateMachineV1, StateMachineV2};
+use crate::encoding::{DecodeError, decode_value, encode_value};
+use crate::machine::{Output, StateMachine};
 
 /// Its data is an encoded [`AppliedState`].
 pub(super) type Snapshot = SnapshotOf<TypeConfig, Bytes>;
@@ -31,13 +31,7 @@ struct AppliedState {
 }
 
 fn decode_state(bytes: &[u8]) -> Result<AppliedState, DecodeError> {
-    decode_and_migrate(bytes, migrate_state::<StateMachineV1>, migrate_state::<StateMachineV2>)
-}
-
-fn migrate_state<M: Into<StateMachine>>(
-    ((last_log_id, last_membership), machine): (AppliedPosition, M),
-) -> AppliedState {
-    AppliedState { last_log_id, last_membership, machine: machine.into() }
+    decode_value(bytes)
 }
 
 /// Verifies `bytes`, and reads the snapshot's metadata from the first two fields.
@@ -153,24 +147,5 @@ impl RaftStateMachine<TypeConfig> for StateStore {
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let bytes = self.storage.borrow_contents().snapshot.clone();
         bytes.map(parse_snapshot).transpose().map_err(io::Error::other)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{AppliedPosition, decode_state};
-    use crate::encoding::parse_hex;
-
-    #[test]
-    fn decodes_snapshot_of_format_version_1() {
-        let machine =
-            parse_hex(include_str!("../../tests/golden/machine-v1.hex").lines().last().unwrap());
-        let position = postcard::to_stdvec(&AppliedPosition::default()).unwrap();
-        let body = [&machine[4..8], &position, &machine[8..]].concat();
-        let bytes = [&crc_fast::crc32_iscsi(&body).to_le_bytes()[..], &body].concat();
-
-        let state = decode_state(&bytes).unwrap();
-
-        assert!(state.machine.cluster().find_volume("w").unwrap().parent.is_some());
     }
 }

@@ -1,12 +1,11 @@
 //! Handlers for operator commands.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, AdminReply, Administer, BeginRebuild, ControlError, MAX_CONTROL_WAIT,
-    NodeCommand, PrepareRebuild, RestoreState, VolumeCommand,
+    AdminCommand, AdminReply, Administer, BeginRebuild, ControlError, HolderAction,
+    MAX_CONTROL_WAIT, NodeCommand, PrepareRebuild, RestoreState, VolumeCommand,
 };
 use qblock_protocol::{GroupId, Liveness, NodeEntry, NodeMode, Revision, Role};
 use qblock_rpc::{PeerIdentity, ServerConnection};
@@ -35,7 +34,7 @@ impl Leader {
     pub async fn handle_administer(
         &self,
         connection: &ServerConnection,
-        request: Administer,
+        mut request: Administer,
     ) -> HandlerResult<AdminReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
         if let AdminCommand::RemoveNodes { .. }
@@ -46,25 +45,21 @@ impl Leader {
             self.confirm_without_nodes(request.command.get_removed_node_names())?;
         }
         self.wait_before_command(request.request_id).await?;
-        let Administer { request_id, command, pool, .. } = request.clone();
         let peer = connection.peer();
-        let recorded_result = || self.borrow_machine().get_result(request_id);
         if peer.role != Role::Admin {
-            self.authorize_gateway(&peer.name, &command, recorded_result().is_some())?;
+            Self::authorize_gateway(&peer.name, &mut request.command)?;
         }
-        let output = match self.run_admin_request(&peer.name, request, deadline).await {
+        let Administer { request_id, command, pool, .. } = request.clone();
+        let recorded_result = || self.borrow_machine().get_result(request_id);
+        let output = match self.run_admin_request(peer, request, deadline).await {
             Err(HandlerError::Refused(error)) => match recorded_result() {
                 Some(result) => result?,
                 None => self.commit(Command::RefuseRequest { request_id, error }).await?,
             },
             result => result?,
         };
-        if let (
-            AdminCommand::Volume { command: VolumeCommand::ForceDetach, .. },
-            Output::Volume(volume_id),
-        ) = (&command, &output)
-        {
-            self.wait_for_detach_delivery(*volume_id, request_id).await?;
+        if let Output::Access(change) = &output {
+            self.wait_for_delivery(change, request_id).await?;
         }
         // A forced revert detaches and locks before its fence.
         let needs_fence = matches!(output, Output::FenceRequired(_));
@@ -85,29 +80,6 @@ impl Leader {
             self.complete_deletions(volume_id).await?;
         }
         Ok(self.create_admin_reply(output, &command))
-    }
-
-    /// Permits a gateway to transfer a volume that it holds, or has open while no holder has. A
-    /// repetition can arrive after the hand-over.
-    fn authorize_gateway(
-        &self,
-        gateway_name: &str,
-        command: &AdminCommand,
-        is_repetition: bool,
-    ) -> Result<(), ControlError> {
-        let subject = match command {
-            AdminCommand::Volume { name, command: VolumeCommand::Transfer { .. } } => {
-                let volume = self.borrow_machine().state().find_volume(name).cloned();
-                let is_holder =
-                    volume.is_some_and(|volume| self.may_run_guest(&volume, gateway_name));
-                if is_holder || is_repetition {
-                    return Ok(());
-                }
-                format!("the holder of volume {name:?}")
-            }
-            _ => "an administrator; pass a directory with an admin certificate as --cluster".into(),
-        };
-        Err(ControlError::PermissionDenied { certificate_name: gateway_name.into(), subject })
     }
 
     pub async fn handle_prepare_rebuild(
@@ -157,7 +129,7 @@ impl Leader {
 
     async fn run_admin_request(
         &self,
-        author_name: &str,
+        peer: &PeerIdentity,
         request: Administer,
         deadline: Instant,
     ) -> HandlerResult<Output> {
@@ -167,23 +139,23 @@ impl Leader {
             return Ok(result?);
         }
         self.check_precondition(&request.command).await?;
-        self.release_named_volume(&request, deadline).await?;
+        let survey = self.survey_clients(peer, &request, deadline).await?;
         // An entry that is appended without a majority commits when one returns, however late.
         self.confirm_state().await?;
         let unix_seconds = self.replica.get_unix_seconds();
-        let request = AdminRequest { request, unix_seconds, silent_names: BTreeSet::new() };
+        let request = AdminRequest { request, unix_seconds, survey };
         loop {
             let output = match find_result() {
                 Some(result) => result?,
                 None => {
-                    let (author_name, request) = (author_name.to_owned(), request.clone());
+                    let (author_name, request) = (peer.name.clone(), request.clone());
                     self.commit(Command::AdministerAs { author_name, request }).await?
                 }
             };
             let Output::HolderRequired { volume_id, attach_epoch, action } = output else {
                 return Ok(output);
             };
-            let seal = Some(request.clone());
+            let seal = (action == HolderAction::Seal).then(|| request.clone());
             let wait =
                 HolderWait { volume_id, attach_epoch, action, seal, is_restart: false, deadline };
             self.end_attachment(wait).await?;
@@ -224,9 +196,16 @@ impl Leader {
                      revokes it"
                 );
             }
-            AdminCommand::Volume { command: VolumeCommand::Transfer { gateway_name }, .. }
-                if !self.wait_until(|| self.list_gateway_names().contains(gateway_name)).await =>
-            {
+            // An ID can be issued for a gateway that is not running now.
+            AdminCommand::Volume {
+                command: VolumeCommand::Attach { gateway_name, .. }, ..
+            } if self.borrow_machine().list_known_gateway_names().contains(gateway_name) => {}
+            AdminCommand::Volume {
+                command:
+                    VolumeCommand::Attach { gateway_name, .. }
+                    | VolumeCommand::Transfer { gateway_name, .. },
+                ..
+            } if !self.wait_until(|| self.list_gateway_names().contains(gateway_name)).await => {
                 let (name, gateway_names) = (gateway_name.clone(), self.list_gateway_names());
                 let listening_time = self.get_silence_start(None).elapsed();
                 if gateway_names.contains(&name)
@@ -283,6 +262,7 @@ impl Leader {
         let state = machine.cluster();
         let volume_id = match output {
             Output::Volume(volume_id) | Output::FenceRequired(volume_id) => Some(volume_id),
+            Output::Access(ref change) => change.volume_id,
             _ => None,
         };
         let group_index = state.revision().get().checked_rem(state.group_count().into());
@@ -303,6 +283,15 @@ impl Leader {
         if !removed_names.is_empty() || matches!(command, AdminCommand::Revoke { .. }) {
             update.revocations = state.create_update(Revision::ZERO).revocations;
         }
-        AdminReply { volume_id, update, needs_fence: matches!(output, Output::FenceRequired(_)) }
+        let attachment_id = match &output {
+            Output::Access(change) => change.attachment_id,
+            _ => None,
+        };
+        AdminReply {
+            volume_id,
+            attachment_id,
+            update,
+            needs_fence: matches!(output, Output::FenceRequired(_)),
+        }
     }
 }

@@ -26,7 +26,7 @@ impl Leader {
         {
             let detach =
                 Detach { volume_id, holder, attach_epoch: volume.attach_epoch, is_clean: false };
-            self.commit(Command::Detach(detach)).await?;
+            self.commit(Command::Detach { detach, is_silent: false }).await?;
         }
         Ok(())
     }

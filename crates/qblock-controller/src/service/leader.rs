@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::MAX_CONTROL_WAIT;
 use qblock_protocol::message::session::NotLeader;
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::confirmation::Confirmation;
@@ -47,8 +47,6 @@ pub(super) struct Leader {
     majority_contact_time: Cell<Instant>,
     /// Until then a session may have yet to report a volume that it opened without a leader.
     session_report_deadline: Cell<Instant>,
-    /// Held while `Command::FinishUpgrade` is committed.
-    upgrade_lock: Mutex<()>,
 }
 
 impl Leader {
@@ -74,7 +72,6 @@ impl Leader {
             listening_since: Cell::new(now),
             majority_contact_time: Cell::new(now),
             session_report_deadline: Cell::new(session_report_deadline),
-            upgrade_lock: Mutex::default(),
         }
     }
 
@@ -129,25 +126,11 @@ impl Leader {
                 | Command::CheckHistory { .. }
                 | Command::BeginRebuild { .. }
                 | Command::Restore(_)
-                | Command::FenceWithoutRevision(_)
+                | Command::FenceWithoutRevision { .. }
         ) {
             self.wait_for_revision_check().await?;
-            if self.borrow_machine().is_upgrade_pending() {
-                Box::pin(self.finish_upgrade()).await?;
-            }
         }
         self.check_margin(&command).await?;
-        self.append_command(command).await
-    }
-
-    async fn finish_upgrade(&self) -> HandlerResult<()> {
-        let _guard = self.upgrade_lock.lock().await;
-        let Some(command) = self.borrow_machine().plan_upgrade() else { return Ok(()) };
-        self.append_command(command).await.map(drop)
-    }
-
-    async fn append_command(&self, command: Command) -> HandlerResult<Output> {
-        let command = Command::Version3(Box::new(command));
         let result = wait_for_majority(self.replica.log.commit(command)).await;
         self.changed.notify_waiters();
         Ok(result??)

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qblock_protocol::message::control::OpenTarget;
 use qblock_protocol::message::link::{
     AssignmentId, CheckLinks, GetLinkStatus, LinkAssignment, LinkStatus, ProcessName, ReportLinks,
 };
@@ -157,9 +156,13 @@ impl Leader {
         _: &ServerConnection,
         CheckLinks { max_age }: CheckLinks,
     ) -> HandlerResult<LinkStatus> {
-        let serving_gateway_names = (self.borrow_machine().open_volumes().iter_all_records())
-            .filter(|(_, _, record)| record.is_gateway && record.is_blocking(OpenTarget::Snapshot))
-            .map(|(session, _, _)| session.name.clone())
+        let machine = self.borrow_machine();
+        let user_names: BTreeSet<_> =
+            machine.cluster().iter_volumes().flat_map(|volume| volume.iter_user_names()).collect();
+        let serving_gateway_names = machine
+            .iter_gateway_names()
+            .filter(|name| user_names.contains(name))
+            .cloned()
             .collect();
         let mut status = LinkStatus { serving_gateway_names, ..LinkStatus::default() };
         for (name, source) in &mut self.links.borrow_mut().sources {

@@ -29,7 +29,7 @@ impl Leader {
             Command::AdministerAs { .. }
             | Command::Attach(_)
             | Command::AttachWriter { .. }
-            | Command::ReattachWriter { .. }
+            | Command::ReportClaims { .. }
             | Command::RenewAttachment { .. } => MAX_UNDISTRIBUTED_COUNT,
             // Emptied nodes must still be able to replace those that are lost.
             Command::RegisterNode { .. } => 2 * MAX_UNDISTRIBUTED_COUNT,

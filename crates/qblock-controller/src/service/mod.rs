@@ -1,5 +1,6 @@
 //! Request handlers and timers on top of a replicated log. Everything here is deterministic.
 
+mod access;
 mod admin;
 mod attach_queue;
 mod attachment;
@@ -16,8 +17,8 @@ mod margin;
 mod node;
 mod node_processes;
 mod omitted_volumes;
-mod open_volumes;
 mod pool;
+mod previous;
 mod process;
 mod rates;
 mod replica;
@@ -25,6 +26,7 @@ mod report_check;
 mod resolution;
 mod session;
 mod status;
+mod survey;
 mod tick;
 
 use std::cell::RefCell;
@@ -152,7 +154,9 @@ impl Service {
             .add_leader_route(Leader::handle_report_resolved)
             .add_leader_route(Leader::handle_poll_session)
             .add_leader_route(Leader::handle_report_open_volumes)
-            .add_leader_route(Leader::handle_list_open_volumes)
+            .add_leader_route(Leader::handle_report_claims)
+            .add_leader_route(Leader::handle_report_connections)
+            .add_leader_route(Leader::handle_attach_writer)
             .add_leader_route(Leader::handle_report_ended_sessions)
             .add_leader_route(Leader::handle_check_silent_users)
             .add_leader_route(Leader::handle_attach)

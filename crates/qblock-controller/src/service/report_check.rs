@@ -1,17 +1,18 @@
-//! Confirmation that the gateways have reported all their open volumes.
+//! Confirmation that the gateways have reported all their claims, and know a command's result (W9).
 //!
-//! A gateway opens volumes without the controllers. A missing record therefore shows that a volume
-//! is closed only if every gateway has confirmed its records since the command arrived.
+//! A gateway opens volumes without the controllers. A missing claim therefore shows that a volume
+//! is closed only if every gateway has confirmed its claims since the command arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qblock_protocol::message::control::{ControlError, MAX_CONTROL_WAIT, OpenTarget};
-use qblock_protocol::{Holder, VolumeId};
+use qblock_protocol::Holder;
+use qblock_protocol::message::control::{ControlError, MAX_CONTROL_WAIT};
 use tokio::time::{Instant, timeout};
 
 use super::HandlerResult;
 use super::leader::Leader;
+use crate::machine::AccessChange;
 
 /// A request that is repeated later than this starts a new check.
 const CHECK_RETENTION: Duration = Duration::from_secs(60);
@@ -43,22 +44,18 @@ impl ReportChecks {
 }
 
 impl Leader {
-    /// Fails if the volume is open, or if a gateway, also one that was shut down, has not confirmed its
-    /// records within `holder_timeout` of the request's first arrival.
-    pub async fn confirm_volume_closed(
+    /// Fails unless every gateway that has not recorded its stop confirms its claims within
+    /// `holder_timeout` of the request's first arrival. `name` is the volume that the error names.
+    pub async fn confirm_gateway_reports(
         &self,
-        volume_id: VolumeId,
-        target: OpenTarget,
+        name: String,
         request_id: u64,
+        deadline: Instant,
     ) -> HandlerResult<()> {
-        let volume = self.borrow_machine().get_volume(volume_id)?.clone();
-        if self.borrow_machine().check_closed(&volume, target).is_err() {
-            self.confirm_state().await?;
-            self.borrow_machine().check_closed(&volume, target)?;
-        }
+        self.wait_for_session_reports(deadline).await?;
         let (check_id, start_time) =
             self.sessions.borrow_mut().checks.get_or_start_check(request_id);
-        let mut names = self.borrow_machine().list_known_gateway_names();
+        let mut names = self.borrow_machine().iter_gateway_names().cloned().collect();
         self.changed.notify_waiters();
         if self.wait_for_confirmations(&mut names, check_id).await {
             return Ok(());
@@ -66,27 +63,21 @@ impl Leader {
         if self.get_silence_start(Some(start_time)).elapsed() < self.replica.config.holder_timeout {
             return Err(self.create_retry_error());
         }
-        let (name, gateway_names) = (volume.name, Vec::from_iter(names));
-        Err(ControlError::GatewaysSilent { name, gateway_names }.into())
+        Err(ControlError::GatewaysSilent { name, gateway_names: Vec::from_iter(names) }.into())
     }
 
-    /// Waits until the unlocked sessions that have the head open know the volume's entry, for at most
-    /// `holder_timeout` from the request's first arrival. A session refuses each write that arrives
-    /// before it knows of a forced detach.
-    pub async fn wait_for_detach_delivery(
+    /// Waits until the responsive sessions that `change` concerns know it, for at most `holder_timeout`
+    /// from the request's first arrival. A session judges each write by the entry that it knows.
+    pub async fn wait_for_delivery(
         &self,
-        volume_id: VolumeId,
+        change: &AccessChange,
         request_id: u64,
     ) -> HandlerResult<()> {
-        let Some(volume) = self.borrow_machine().cluster().get_volume(volume_id).cloned() else {
-            return Ok(());
-        };
-        let sessions = (self.borrow_machine())
-            .list_sessions(volume_id, |record| record.is_blocking(OpenTarget::Head));
+        let sessions: Vec<_> =
+            change.client_names.iter().flat_map(|name| self.list_sessions(name)).collect();
         let is_delivered = |session: &Holder| {
-            volume.locked_gateways.contains(&session.name)
-                || self.is_session_absent(session)
-                || self.sessions.borrow().has_revision(session, volume.revision)
+            self.is_session_absent(session)
+                || self.sessions.borrow().has_revision(session, change.revision)
         };
         let (_, start_time) = self.sessions.borrow_mut().checks.get_or_start_check(request_id);
         let confirmed = self.sessions.borrow().check_confirmed.clone();

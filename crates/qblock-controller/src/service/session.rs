@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply,
-    PollSession, RenewSession,
+    Connections, ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT,
+    PollReply, PollSession, RenewSession, ReportConnections,
 };
 use qblock_protocol::{AttachEpoch, Holder, Revision, Role, VolumeId};
 use qblock_rpc::ServerConnection;
@@ -49,14 +49,13 @@ struct Session {
     confirmed_check_id: u64,
     /// From the session's latest poll.
     known_revision: Revision,
-    /// The volumes that the session had open when it last returned from silence, or found this leader.
-    interrupted_ids: BTreeSet<VolumeId>,
 }
 
 struct OpenRequest {
     request: HolderRequest,
     seal: Option<AdminRequest>,
-    is_declined: bool,
+    /// `Declined` or `Reported`.
+    answer: Option<SessionOutcome>,
 }
 
 /// What a handler needs from a session that holds a volume or has it open.
@@ -72,9 +71,11 @@ pub(super) struct HolderWait {
     pub deadline: Instant,
 }
 
+#[derive(Clone)]
 pub(super) enum SessionOutcome {
     Done,
     Declined,
+    Reported(Connections),
     Silent,
     /// The deadline passed before the session had acted or counted as silent.
     Late,
@@ -109,18 +110,6 @@ impl Sessions {
             .filter(|open| open.request.volume_id == volume_id)
             .filter_map(|open| open.seal.clone())
             .collect()
-    }
-
-    pub fn was_interrupted(&self, holder: &Holder, volume_id: VolumeId) -> bool {
-        self.sessions
-            .get(holder)
-            .is_some_and(|session| session.interrupted_ids.contains(&volume_id))
-    }
-
-    pub fn clear_interruptions(&mut self, volume_id: VolumeId) {
-        for session in self.sessions.values_mut() {
-            session.interrupted_ids.remove(&volume_id);
-        }
     }
 
     fn record_confirmation(&mut self, holder: &Holder, check_id: u64) {
@@ -175,7 +164,7 @@ impl<'a> RequestGuard<'a> {
         let request_id = table.last_request_id;
         let request = HolderRequest { request_id, volume_id, attach_epoch, action };
         let session = table.get_session(holder);
-        session.requests.insert(request_id, OpenRequest { request, seal, is_declined: false });
+        session.requests.insert(request_id, OpenRequest { request, seal, answer: None });
         session.request_added.notify_waiters();
         Self { sessions, holder, request_id }
     }
@@ -220,7 +209,7 @@ impl Leader {
             _ = timeout(MAX_CONTROL_WAIT, wait_for_update) => {}
         }
         let update = self.replica.create_signed_update(known_revision).await;
-        let open_targets = self.borrow_machine().open_volumes().list_targets(&holder);
+        let open_targets = None;
         let check_id = self.sessions.borrow().checks.latest_check_id;
         self.sessions.borrow_mut().get_session(&holder).sent_check_id = check_id;
         let (requests, is_unconfirmed) =
@@ -244,7 +233,6 @@ impl Leader {
         RenewSession { holder }: RenewSession,
     ) -> HandlerResult<()> {
         self.check_holder_name(connection, &holder)?;
-        self.record_interruption(&holder);
         if let Some(Session { contact: Some((contact_time, _)), .. }) =
             self.sessions.borrow_mut().sessions.get_mut(&holder)
         {
@@ -262,12 +250,28 @@ impl Leader {
         let mut sessions = self.sessions.borrow_mut();
         let session = sessions.get_session(&holder);
         if let Some(open) = session.requests.get_mut(&request_id)
-            && open.request.action != HolderAction::Release
+            && matches!(open.request.action, HolderAction::ReleaseIfClosed | HolderAction::Seal)
         {
             if open.request.action == HolderAction::Seal {
                 session.missing_node_names = missing_node_names;
             }
-            open.is_declined = true;
+            open.answer = Some(SessionOutcome::Declined);
+            self.changed.notify_waiters();
+        }
+        Ok(())
+    }
+
+    pub async fn handle_report_connections(
+        &self,
+        connection: &ServerConnection,
+        ReportConnections { holder, request_id, connections }: ReportConnections,
+    ) -> HandlerResult<()> {
+        self.authenticate_holder(connection, &holder)?;
+        if let Some(open) =
+            self.sessions.borrow_mut().get_session(&holder).requests.get_mut(&request_id)
+            && open.request.action == HolderAction::ReportConnections
+        {
+            open.answer = Some(SessionOutcome::Reported(connections));
             self.changed.notify_waiters();
         }
         Ok(())
@@ -280,20 +284,9 @@ impl Leader {
         holder: &Holder,
     ) -> Result<(), ControlError> {
         self.check_holder_name(connection, holder)?;
-        self.record_interruption(holder);
         let contact = (Instant::now(), connection.clone());
         self.sessions.borrow_mut().get_session(holder).contact = Some(contact);
         Ok(())
-    }
-
-    /// Must precede each update of the session's contact time.
-    fn record_interruption(&self, holder: &Holder) {
-        let mut sessions = self.sessions.borrow_mut();
-        let session = sessions.get_session(holder);
-        let holder_timeout = self.replica.config.holder_timeout;
-        if session.contact.as_ref().is_none_or(|(time, _)| time.elapsed() >= holder_timeout) {
-            session.interrupted_ids = self.borrow_machine().open_volumes().list_volume_ids(holder);
-        }
     }
 
     pub fn check_holder_name(
@@ -338,7 +331,7 @@ impl Leader {
         holder: Holder,
     ) -> HandlerResult<Option<Holder>> {
         match outcome {
-            SessionOutcome::Done => Ok(None),
+            SessionOutcome::Done | SessionOutcome::Reported(_) => Ok(None),
             SessionOutcome::Silent => Ok(Some(holder)),
             SessionOutcome::Late => Err(self.create_retry_error()),
             SessionOutcome::Declined => {
@@ -364,13 +357,16 @@ impl Leader {
         let HolderWait { is_restart, deadline, .. } = wait;
         let guard = RequestGuard::new(&self.sessions, holder, wait);
         while is_pending() {
-            let (is_declined, (contact_time, connection)) = {
+            let (answer, (contact_time, connection)) = {
                 let mut sessions = self.sessions.borrow_mut();
                 let session = sessions.get_session(holder);
-                (session.requests[&guard.request_id].is_declined, session.contact.clone().unzip())
+                (
+                    session.requests[&guard.request_id].answer.clone(),
+                    session.contact.clone().unzip(),
+                )
             };
-            if is_declined {
-                return SessionOutcome::Declined;
+            if let Some(answer) = answer {
+                return answer;
             }
             let silence_deadline = self.compute_silence_deadline(contact_time);
             let is_replaced =
@@ -413,27 +409,17 @@ impl Leader {
     /// Returns whether the session is silent, or this leader has seen its connection close.
     pub fn is_session_absent(&self, holder: &Holder) -> bool {
         self.is_session_silent(holder)
-            || self.borrow_machine().open_volumes().has_final_report(holder)
             || self.sessions.borrow().sessions.get(holder).is_some_and(Session::is_disconnected)
     }
 
-    /// Returns whether the session is no gateway's, and its process's exit has ended its connection to
-    /// this leader. A timeout, a close by the running process or an earlier leader's connection is no such evidence.
-    pub fn has_session_exited(&self, holder: &Holder) -> bool {
+    /// Lists the sessions of a gateway or other client that this leader knows.
+    pub fn list_sessions(&self, name: &str) -> Vec<Holder> {
+        let [first, last] =
+            [0, u64::MAX].map(|session_id| Holder { name: name.into(), session_id });
         self.sessions
             .borrow()
             .sessions
-            .get(holder)
-            .is_some_and(|session| self.has_exited(holder, session))
-    }
-
-    /// Lists the sessions that have exited and still have records of open volumes.
-    pub fn list_exited_sessions(&self) -> BTreeSet<Holder> {
-        let (sessions, machine) = (self.sessions.borrow(), self.borrow_machine());
-        (sessions.sessions.iter())
-            .filter(|(holder, session)| {
-                self.has_exited(holder, session) && machine.open_volumes().has_records(holder)
-            })
+            .range(first..=last)
             .map(|(holder, _)| holder.clone())
             .collect()
     }
@@ -450,12 +436,8 @@ impl Leader {
 
     /// A session without an entry counts as silent too.
     pub fn remove_ended_sessions(&self) {
-        let exited = self.list_exited_sessions();
-        self.sessions.borrow_mut().sessions.retain(|holder, session| {
-            exited.contains(holder)
-                || !session.requests.is_empty()
-                || !self.is_silent(session)
-                || session.is_connected()
+        self.sessions.borrow_mut().sessions.retain(|_, session| {
+            !session.requests.is_empty() || !self.is_silent(session) || session.is_connected()
         });
     }
 
@@ -470,11 +452,6 @@ impl Leader {
             .collect();
         names.dedup();
         names
-    }
-
-    /// The end of a connection is no evidence of an exit, because a proxy can cause it.
-    fn has_exited(&self, _: &Holder, _: &Session) -> bool {
-        false
     }
 
     fn is_silent(&self, session: &Session) -> bool {

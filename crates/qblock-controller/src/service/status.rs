@@ -48,7 +48,6 @@ impl Leader {
             rates,
             holds: self.list_holds(),
             failed_racks: self.list_failed_racks(),
-            transfers: machine.list_transfers(),
             gateway_names: self.list_gateway_names(),
             down_gateway_names: self.list_down_gateway_names(),
             pools: self.list_pools(),

@@ -27,7 +27,7 @@ impl Leader {
             Self::plan_witnesses,
             Self::plan_pool_usage,
             Self::plan_snapshot_expiry,
-            Self::plan_record_expiry,
+            Self::plan_claim_expiry,
         ] {
             if let Some(command) = plan_command(self) {
                 if matches!(command, Command::PlaceGroups(_)) {

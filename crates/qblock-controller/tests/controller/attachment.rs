@@ -148,7 +148,8 @@ async fn permits_one_hand_over_after_transfer_to_known_gateway() {
     run_test(async {
         let (cluster, volume_id, source) = start_with_holder(false).await;
         let target = cluster.create_session("gateway-1", 1);
-        let transfer = VolumeCommand::Transfer { gateway_name: "gateway-1".into() };
+        let transfer =
+            VolumeCommand::Transfer { gateway_name: "gateway-1".into(), source_name: None };
         let result = cluster.change_volume("disk", transfer.clone()).await;
         assert!(matches!(result, Err(ControlError::GatewayNotFound { .. })), "result={result:?}");
         decline_during(&source, target.attach_volume(volume_id)).await.unwrap_err();
@@ -157,7 +158,6 @@ async fn permits_one_hand_over_after_transfer_to_known_gateway() {
         release_during(&source, target.attach_volume(volume_id)).await.unwrap();
 
         decline_during(&target, source.attach_volume(volume_id)).await.unwrap_err();
-        assert_eq!(cluster.fetch_status().await.unwrap().transfers, []);
     })
     .await;
 }
@@ -168,7 +168,8 @@ async fn permits_only_holding_gateway_to_transfer_volume() {
         let (cluster, volume_id, source) = start_with_holder(false).await;
         let target = cluster.create_session("gateway-1", 1);
         decline_during(&source, target.attach_volume(volume_id)).await.unwrap_err();
-        let transfer = VolumeCommand::Transfer { gateway_name: "gateway-1".into() };
+        let transfer =
+            VolumeCommand::Transfer { gateway_name: "gateway-1".into(), source_name: None };
 
         let result = TestAdmin(target.peer.clone()).change_volume("disk", transfer.clone()).await;
         assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");

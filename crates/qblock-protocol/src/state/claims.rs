@@ -4,12 +4,14 @@
 //! `NAME@SNAPSHOT`, the gateway is the identity, and the catalog keeps a claim for it.
 
 use std::fmt;
+use std::iter::once;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use shell_words::quote;
 
 use super::{ClusterState, Holder, VolumeEntry};
-use crate::{ClaimId, LayerId, Revision, VolumeId};
+use crate::{ClaimId, LayerId, Revision, VolumeId, guard};
 
 /// Random identifier of an attachment. Its text form is 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -150,39 +152,46 @@ pub enum WriterId {
 pub enum AccessRefusal {
     #[error(
         "attachment {attachment_id} of volume {name:?} was revoked or never issued; stop the guest \
-         that uses it, and get a new export name from `qblock volume attach {name}`"
+         that uses it, and get a new export name from `qblock volume attach {} --gateway GATEWAY`",
+        quote(.name)
     )]
     AttachmentRevoked { name: String, attachment_id: AttachmentId },
     #[error(
-        "volume {name:?} is attached to {gateway_name:?} with this ID; run `qblock volume transfer \
-         {name}` before a migration, or `qblock volume attach {name} --force` for a failover"
+        "this attachment of volume {name:?} belongs to gateway {gateway_name:?}; run `qblock volume \
+         transfer` before a migration, or `qblock volume attach --force` for a failover"
     )]
     OtherGateway { name: String, gateway_name: String },
     #[error(
         "volume {name:?} is attached to {gateway_names:?}, so its bare name can only read; use the \
-         export name that `qblock volume info {name}` shows, or run `qblock volume detach {name}`"
+         export name that `qblock volume info {0}` shows, or run `qblock volume detach {0}`",
+        quote(.name)
     )]
     Attached { name: String, gateway_names: Vec<String> },
     #[error(
         "the claim of {client_name:?} on volume {name:?} is {state}, because its clients can be stale; \
-         stop the guests that used the volume there, and run `qblock volume unlock {name}`"
+         stop the guests that used the volume there, and run `qblock volume unlock {}`",
+        quote(.name)
     )]
     StaleClaim { name: String, client_name: String, state: ClaimState },
     #[error(
-        "{client_name:?} has handed volume {name:?} over; run `qblock volume transfer {name} --to \
-         {client_name}` before a migration back, or stop its guest and run `qblock volume unlock {name}`"
+        "{client_name:?} has handed volume {name:?} over; run `qblock volume transfer {0} --to {1}` \
+         before a migration back, or stop its guest and run `qblock volume unlock {0}`",
+        quote(.name), quote(.client_name)
     )]
     HandedOver { name: String, client_name: String },
     #[error("the claim under which volume {name:?} was opened has ended; open the volume again")]
     ClaimEnded { name: String },
     #[error(
         "a client of {gateway_name:?} used the name {name:?} for other data, and can reconnect; stop \
-         it, and run `qblock volume unlock {name}`"
+         it, and run `qblock volume unlock {}`",
+        quote(.name.split('@').next().unwrap_or_default())
     )]
     NameReused { name: String, gateway_name: String },
     #[error(
-        "volume {name:?} can have a stale guest on {gateway_name:?} from before the upgrade; stop the \
-         guests that were replaced, and run `qblock volume unlock {name}` or `qblock volume unlock --all`"
+        "volume {name:?} can have a stale guest on {gateway_name:?} from before an upgrade or a \
+         restore; stop the guests that were replaced, and run `qblock volume unlock {}` or `qblock \
+         volume unlock --all`",
+        quote(.name)
     )]
     GatewayNotPermitted { name: String, gateway_name: String },
 }
@@ -215,29 +224,46 @@ impl VolumeEntry {
         self.transfer.as_ref().filter(|transfer| transfer.destination_name == gateway_name)
     }
 
+    /// Iterates over the gateways on which `attachment` is valid: its own, and a transfer's destination.
+    pub fn iter_gateway_names<'a>(
+        &'a self,
+        attachment: &'a Attachment,
+    ) -> impl Iterator<Item = &'a String> {
+        let transfer = (self.transfer.as_ref())
+            .filter(|transfer| transfer.source_name.as_ref() == Some(&attachment.gateway_name));
+        once(&attachment.gateway_name).chain(transfer.map(|transfer| &transfer.destination_name))
+    }
+
     /// Checks that `NAME/ID` is valid on `gateway_name` (W1).
     pub fn check_attachment(
         &self,
         attachment_id: AttachmentId,
         gateway_name: &str,
     ) -> Result<(), AccessRefusal> {
-        match self.find_attachment(attachment_id) {
-            None => {
-                Err(AccessRefusal::AttachmentRevoked { name: self.name.clone(), attachment_id })
-            }
-            Some(attachment) if attachment.gateway_name == gateway_name => Ok(()),
-            Some(attachment)
-                if self.find_transfer_to(gateway_name).is_some_and(|transfer| {
-                    transfer.source_name.as_ref() == Some(&attachment.gateway_name)
-                }) =>
-            {
-                Ok(())
-            }
-            Some(attachment) => Err(AccessRefusal::OtherGateway {
-                name: self.name.clone(),
-                gateway_name: attachment.gateway_name.clone(),
-            }),
+        let get_name = || self.name.clone();
+        let attachment = (self.find_attachment(attachment_id))
+            .ok_or_else(|| AccessRefusal::AttachmentRevoked { name: get_name(), attachment_id })?;
+        if guard!("W1.id-is-bound-to-gateway")
+            && !self.iter_gateway_names(attachment).any(|name| name == gateway_name)
+        {
+            let gateway_name = attachment.gateway_name.clone();
+            return Err(AccessRefusal::OtherGateway { name: get_name(), gateway_name });
         }
+        Ok(())
+    }
+
+    /// Returns whether an unlock would let a gateway write that cannot now.
+    pub fn is_restricted(&self) -> bool {
+        self.permitted_gateways.is_some()
+            || self.claims.iter().any(|claim| !claim.state.is_active())
+    }
+
+    /// Iterates over the gateways and other clients that have an attachment or an active claim. A name
+    /// can occur several times.
+    pub fn iter_user_names(&self) -> impl Iterator<Item = &String> {
+        let claims = self.claims.iter().filter(|claim| claim.state.is_active());
+        (self.attachments.iter().flat_map(|attachment| self.iter_gateway_names(attachment)))
+            .chain(claims.map(|claim| &claim.owner.name))
     }
 
     /// Checks that this entry lets the gateway or client `client_name` write as `writer_id`. It also
@@ -252,7 +278,7 @@ impl VolumeEntry {
             WriterId::Claim(claim_id) => claim_id,
         };
         let name = || self.name.clone();
-        if !self.attachments.is_empty() {
+        if guard!("W1.id-excludes-bare-name") && !self.attachments.is_empty() {
             let gateway_names = self.attachments.iter().map(|it| it.gateway_name.clone()).collect();
             return Err(AccessRefusal::Attached { name: name(), gateway_names });
         }
@@ -281,7 +307,9 @@ impl VolumeEntry {
 
     /// Checks `gateway_name` against `permitted_gateways`.
     pub fn check_gateway_permitted(&self, gateway_name: &str) -> Result<(), AccessRefusal> {
-        if self.permitted_gateways.as_ref().is_some_and(|names| !names.contains(gateway_name)) {
+        if guard!("W3.permitted-gateways")
+            && self.permitted_gateways.as_ref().is_some_and(|names| !names.contains(gateway_name))
+        {
             let (name, gateway_name) = (self.name.clone(), gateway_name.into());
             return Err(AccessRefusal::GatewayNotPermitted { name, gateway_name });
         }

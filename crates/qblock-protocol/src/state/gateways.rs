@@ -15,6 +15,9 @@ pub struct GatewayTable {
     pub stopped_names: BTreeSet<String>,
     /// The gateways' claims on each name that no volume has now. All are `Displaced` (W4).
     pub former_claims: BTreeMap<String, Vec<Claim>>,
+    /// The names of volumes that were deleted while `permitted_gateways` was set. No gateway may write
+    /// to a new volume by such a bare name until an unlock.
+    pub restricted_names: BTreeSet<String>,
     /// Set from a restore of the whole cluster until all volumes are unlocked. A guest of a volume that
     /// the backup lacks has no claim, so no gateway may write to a new volume by bare name (D7).
     pub locks_new_volumes: bool,

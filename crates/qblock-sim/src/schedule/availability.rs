@@ -171,7 +171,8 @@ impl Driver {
             let (name, gateway) = (&volume.name, self.pick_gateway());
             self.read_export(&gateway, name).await;
             self.read_snapshots_and_status(&gateway, &volume).await;
-            let transfer = VolumeCommand::Transfer { gateway_name: gateway.clone() };
+            let transfer =
+                VolumeCommand::Transfer { gateway_name: gateway.clone(), source_name: None };
             retry_until_success(&format!("a write to {name}"), async || {
                 let result = self.cluster.write(&gateway, name, self.draw_pages(0.0)).await;
                 if result.is_err() {

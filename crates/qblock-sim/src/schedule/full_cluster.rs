@@ -47,7 +47,7 @@ impl Driver {
 
     /// Does what an operator must do until `gateway` is permitted to write.
     async fn attach_volume(&self, gateway: &str, name: &str, volume_id: VolumeId) {
-        let transfer = VolumeCommand::Transfer { gateway_name: gateway.into() };
+        let transfer = VolumeCommand::Transfer { gateway_name: gateway.into(), source_name: None };
         retry_until_success(&format!("the attachment of {name}"), async || {
             match self.cluster.write(gateway, name, self.draw_pages(1.0)).await {
                 Err(error) if error.get_kind() == Some(ErrorKind::NotPermitted) => {

@@ -74,7 +74,7 @@ fn permits_one_hand_over_after_transfer() {
         forbid_unclean_detach(cluster);
         write_data(&volume, 0, PAGE, 1).await;
         let second = open_as(cluster, "second", "disk").await;
-        let transfer = VolumeCommand::Transfer { gateway_name: "second".into() };
+        let transfer = VolumeCommand::Transfer { gateway_name: "second".into(), source_name: None };
         cluster.administer_volume("disk", transfer).await.unwrap();
 
         let data = write_data(&second, 0, PAGE, 2).await;
@@ -88,7 +88,7 @@ fn permits_one_hand_over_after_transfer() {
 fn keeps_attachment_when_transfer_target_opens_and_reads_volume() {
     run_on_three_nodes(async |cluster, _, volume| {
         let data = write_data(&volume, 0, PAGE, 1).await;
-        let transfer = VolumeCommand::Transfer { gateway_name: "second".into() };
+        let transfer = VolumeCommand::Transfer { gateway_name: "second".into(), source_name: None };
         let second = cluster.connect_client("rack-1", create_config("second"));
         cluster.administer_volume("disk", transfer).await.unwrap();
         let expected_entry = get_entry(cluster, &volume);

@@ -498,7 +498,7 @@ fn hands_over_to_write_that_arrived_before_snapshot_of_source() {
     run_on_three_nodes(async |cluster, _, source| {
         write_data(&source, 0, BLOCK, 1).await;
         let destination = open_as(cluster, "second", "disk").await;
-        let transfer = VolumeCommand::Transfer { gateway_name: "second".into() };
+        let transfer = VolumeCommand::Transfer { gateway_name: "second".into(), source_name: None };
         cluster.administer_volume("disk", transfer).await.unwrap();
         let (stamp, data) = (destination.create_stamp(), generate_data(2, BLOCK));
         create_snapshot(cluster, "disk", "base").await;

@@ -171,7 +171,7 @@ async fn assert_write_refused(cluster: &Cluster, gateway_name: &str) {
 }
 
 fn create_transfer(gateway_name: &str) -> VolumeCommand {
-    VolumeCommand::Transfer { gateway_name: gateway_name.into() }
+    VolumeCommand::Transfer { gateway_name: gateway_name.into(), source_name: None }
 }
 
 /// Permits a transfer to the new client `second`, which then opens the volume.

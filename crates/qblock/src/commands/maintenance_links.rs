@@ -125,7 +125,9 @@ async fn check_silent_gateways(
     links: &LinkStatus,
     gateways: &[ProcessStatus],
 ) -> Result<()> {
-    let user_names = BTreeSet::from_iter(admin.fetch_open_volumes().await?.into_values().flatten());
+    let user_names = BTreeSet::from_iter(
+        admin.fetch_state().await?.iter_volumes().flat_map(|it| it.iter_user_names()).cloned(),
+    );
     let source_names = BTreeSet::from_iter(
         links
             .failed_targets

@@ -1,17 +1,19 @@
 //! `qblock volume`.
 
-use std::collections::BTreeSet;
+mod attachment;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Subcommand};
 use qblock_client::ClientConfig;
 use qblock_client::admin::Admin;
-use qblock_protocol::message::control::{AdminCommand, OpenVolumes, VolumeCommand};
+use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
 use qblock_protocol::{
     AttachEpoch, ClusterState, MAX_VOLUME_BYTES, VolumeEntry, VolumeId, compute_device_bytes,
 };
 use serde::Serialize;
 
+use self::attachment::AccessReport;
+pub(super) use self::attachment::describe_locks;
 use super::GlobalOptions;
 use super::snapshot::SnapshotName;
 use super::usage::{UsageArguments, print_usage};
@@ -62,7 +64,7 @@ pub enum Command {
         /// Confirm the deletion
         #[arg(long)]
         yes: bool,
-        /// Delete it even if a client has it open
+        /// Delete it even if it is attached, or a client has it open
         #[arg(long)]
         force: bool,
     },
@@ -114,34 +116,15 @@ pub enum Command {
     Import(ImportOptions),
     /// Write a volume or snapshot to a sparse raw image
     Export(ExportOptions),
-    /// Permit one hand-over of a volume to another gateway, for live migration
-    Transfer {
-        #[arg(value_parser = parse_name)]
-        name: String,
-        /// Name of the gateway that may take over
-        #[arg(long, value_name = "GATEWAY", value_parser = parse_name)]
-        to: String,
-    },
-    /// End a gateway's attachment of a volume without its cooperation
-    Detach {
-        #[arg(value_parser = parse_name)]
-        name: String,
-        /// Confirm that the gateway cannot write until `volume unlock`
-        #[arg(long, required = true)]
-        force: bool,
-    },
-    /// Let gateways write again after a forced revert or detach; stop their old guests first
-    Unlock {
-        #[arg(value_parser = parse_name)]
-        name: String,
-    },
+    #[command(flatten)]
+    Access(attachment::Command),
     /// Rename a volume that no client has open
     Rename {
         #[arg(value_parser = parse_name)]
         name: String,
         #[arg(value_parser = parse_name)]
         new_name: String,
-        /// Proceed although a stopped or unreachable gateway may have the volume open
+        /// Proceed although an unreachable gateway may have the volume open
         #[arg(long)]
         force: bool,
     },
@@ -204,26 +187,7 @@ impl Command {
                 Some(confirmation) => confirmation,
                 None => return Ok(()),
             },
-            Self::Transfer { name, to } => {
-                let command = VolumeCommand::Transfer { gateway_name: to.clone() };
-                let command = AdminCommand::Volume { name: name.clone(), command };
-                match admin.run_command(command).await? {
-                    Some(_) => {
-                        format!("Gateway {to:?} takes over volume {name:?} with its next write.")
-                    }
-                    None => format!(
-                        "Volume {name:?} stays on gateway {to:?}. No hand-over is permitted."
-                    ),
-                }
-            }
-            Self::Detach { name, force: _ } => {
-                admin.change_volume(&name, VolumeCommand::ForceDetach).await?;
-                format!("Detached volume {name:?}.{}", describe_locks(&admin, &name))
-            }
-            Self::Unlock { name } => {
-                admin.change_volume(&name, VolumeCommand::Unlock).await?;
-                format!("Unlocked volume {name:?}.")
-            }
+            Self::Access(command) => return command.run(options, &admin).await,
             Self::Rename { name, new_name, force } => {
                 let confirmation = format!("Renamed volume {name:?} to {new_name:?}.");
                 let command = match force {
@@ -255,18 +219,6 @@ async fn flatten_volume(admin: &Admin, name: &str) -> Result<String> {
     })
 }
 
-/// Returns a sentence, with a leading space, on the locks that the cached entry has.
-pub(super) fn describe_locks(admin: &Admin, name: &str) -> String {
-    let state = admin.cluster().state();
-    match state.find_volume(name).map(|volume| Vec::from_iter(volume.locked_gateways.clone())) {
-        Some(names) if !names.is_empty() => format!(
-            " Writes through {} are refused until `qblock volume unlock`.",
-            format_list(&names)
-        ),
-        _ => String::new(),
-    }
-}
-
 fn parse_bandwidth(text: &str) -> Result<u64, String> {
     parse_size(text.trim().trim_end_matches("/s"))
 }
@@ -287,14 +239,8 @@ struct VolumeReport {
     multi_attach: bool,
     /// Whether an import is unfinished.
     incomplete: bool,
-    /// The gateway that may write.
-    holder: Option<String>,
-    /// The gateways and other clients that have the volume open; `None` without the controllers.
-    open_on: Option<Vec<String>>,
-    /// The gateways that cannot write until an unlock.
-    locked_gateways: Vec<String>,
-    /// The gateways that were silent, with the volume open, when another one took it over.
-    displaced_gateways: BTreeSet<String>,
+    #[serde(flatten)]
+    access: AccessReport,
     attach_epoch: AttachEpoch,
     /// `NAME@SNAPSHOT` if the volume is a clone.
     parent: Option<String>,
@@ -306,7 +252,7 @@ struct VolumeReport {
 }
 
 impl VolumeReport {
-    fn new(state: &ClusterState, volume: &VolumeEntry, open_volumes: Option<&OpenVolumes>) -> Self {
+    fn new(state: &ClusterState, volume: &VolumeEntry) -> Self {
         let parent = volume.parent.and_then(|parent| {
             let source = state.get_volume(parent.volume_id)?;
             let mut snapshots = source.snapshots.iter();
@@ -321,14 +267,7 @@ impl VolumeReport {
                 .then_some(compute_device_bytes(volume.size_bytes)),
             multi_attach: volume.is_multi_attach,
             incomplete: volume.is_incomplete,
-            holder: volume.holder.as_ref().map(|holder| holder.name.clone()),
-            open_on: open_volumes.map(|volumes| {
-                volumes.get(&volume.volume_id).into_iter().flatten().cloned().collect()
-            }),
-            locked_gateways: volume.locked_gateways.iter().cloned().collect(),
-            displaced_gateways: (volume.displaced_sessions.keys())
-                .map(|session| session.name.clone())
-                .collect(),
+            access: AccessReport::new(volume),
             attach_epoch: volume.attach_epoch,
             parent,
             snapshots: volume.snapshots.iter().map(|snapshot| snapshot.name.clone()).collect(),
@@ -339,21 +278,7 @@ impl VolumeReport {
     }
 
     fn describe_state(&self) -> String {
-        let state = match (&self.holder, self.open_on.as_deref()) {
-            _ if self.incomplete => "import unfinished".into(),
-            (Some(holder), _) => format!("attached to {holder}"),
-            (None, Some([])) => "detached".into(),
-            (None, Some(names)) => format!("open on {}", format_list(names)),
-            (None, None) => "not attached".into(),
-        };
-        let state = match Vec::from_iter(self.displaced_gateways.clone()).as_slice() {
-            [] => state,
-            names => format!("{state}, taken over from {}", format_list(names)),
-        };
-        match self.locked_gateways.as_slice() {
-            [] => state,
-            names => format!("{state}, locked on {}", format_list(names)),
-        }
+        if self.incomplete { "import unfinished".into() } else { self.access.describe_state() }
     }
 
     fn describe_parent(&self) -> String {
@@ -362,13 +287,9 @@ impl VolumeReport {
 }
 
 async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()> {
-    let (state, open_volumes) =
-        tokio::join!(async { admin.fetch_state().await.map(drop) }, admin.fetch_open_volumes());
-    let (state, open_volumes) = (state.map(|()| admin.cluster().state())?, open_volumes.ok());
-    let mut volumes: Vec<_> = state
-        .iter_volumes()
-        .map(|volume| VolumeReport::new(&state, volume, open_volumes.as_ref()))
-        .collect();
+    let state = admin.fetch_state().await?;
+    let mut volumes: Vec<_> =
+        state.iter_volumes().map(|volume| VolumeReport::new(&state, volume)).collect();
     volumes.sort_by(|first, second| first.name.cmp(&second.name));
     options.output.print_report(&volumes, |volumes| {
         let rows = volumes.iter().map(|volume| {
@@ -386,13 +307,8 @@ async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()>
 }
 
 async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -> Result<()> {
-    let (volume, open_volumes, server) = tokio::join!(
-        admin.fetch_volume(name),
-        admin.fetch_open_volumes(),
-        find_server(admin, None)
-    );
-    let mut report =
-        VolumeReport::new(&admin.cluster().state(), &*volume?, open_volumes.ok().as_ref());
+    let (volume, server) = tokio::join!(admin.fetch_volume(name), find_server(admin, None));
+    let mut report = VolumeReport::new(&admin.cluster().state(), &*volume?);
     report.uri = server.map(|server| server.format_export(&report.name));
     let format_exact_size =
         |size_bytes| format!("{} ({size_bytes} bytes)", format_size(size_bytes));
@@ -404,6 +320,8 @@ async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -
             ("URI", volume.uri.clone().unwrap_or("-".into())),
             ("Size", volume.size_bytes.map_or("unknown".into(), format_exact_size)),
             ("State", volume.describe_state()),
+            ("Attachments", volume.access.describe_attachments()),
+            ("Claims", volume.access.describe_claims()),
             ("Multi-attach", volume.multi_attach.to_string()),
             ("Parent", volume.describe_parent()),
             ("Snapshots", format_list(&volume.snapshots)),

@@ -6,13 +6,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::labels::is_same_host;
-use crate::{AttachEpoch, Holder, NodeEntry, Role, StateUpdate, VolumeId};
+use crate::{AttachEpoch, AttachmentId, Holder, NodeEntry, Role, StateUpdate, VolumeId};
 
 /// Runs `command` at most once. A repetition gets the first result.
 ///
-/// A gateway may only transfer a volume that it holds.
+/// A gateway may only attach a volume to itself, and transfer it from itself.
 ///
-/// A command that needs a volume's holder waits for it like `Attach`. One that records a deletion
+/// A command that needs a volume's holder waits for it like `AttachWriter`. One that records a deletion
 /// intent waits briefly for its completion; the reply's entry shows whether an intent remains.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Administer {
@@ -35,6 +35,8 @@ impl Administer {
 pub struct AdminReply {
     /// The volume that the command created, or else the one that it named.
     pub volume_id: Option<VolumeId>,
+    /// The result of `VolumeCommand::Attach`.
+    pub attachment_id: Option<AttachmentId>,
     /// Current entries of that volume and its parents, of the named node, or of the settings,
     /// pools or revocations. It also has one group, to whose members the caller pushes it.
     pub update: StateUpdate,
@@ -86,6 +88,11 @@ pub enum AdminCommand {
     /// Restarted controllers run it if they await no other node.
     RemoveNodes {
         names: Vec<String>,
+    },
+    /// Lifts every restriction from an upgrade or a restore. It never ends an active claim.
+    UnlockVolumes {
+        /// Whether it also ends the `Standby`, `Displaced` and `Locked` claims.
+        ends_stale_claims: bool,
     },
     ChangeSetting(Setting),
     /// Forbids replacing the silent nodes in `scope` for `duration`. Replaces the scope's hold.
@@ -158,11 +165,25 @@ pub enum VolumeCommand {
     Resize {
         size_bytes: u64,
     },
-    /// Permits one hand-over to `gateway_name`. Naming the holder withdraws the permission.
+    /// Issues an ID, or finds the one that the gateway has (W1). Refused while the volume is open or
+    /// attached elsewhere. With `is_forced` it always issues one, and revokes those that it replaces.
+    Attach {
+        gateway_name: String,
+        is_forced: bool,
+    },
+    /// Revokes the ID of `gateway_name`, or all. Unless `is_forced`, their gateways must confirm that
+    /// they have no connection. On a volume without an ID, `is_forced` locks the writer's claim (W3).
+    Detach {
+        gateway_name: Option<String>,
+        is_forced: bool,
+    },
+    /// Permits one hand-over to `gateway_name` (W6). Naming the source withdraws the permission.
     Transfer {
         gateway_name: String,
+        /// Defaults to the calling gateway, else the only one that can run the guest.
+        source_name: Option<String>,
     },
-    /// Ends the current attachment uncleanly, and locks its gateway.
+    /// Like a forced `Detach` of all gateways.
     ForceDetach,
     CreateSnapshot {
         snapshot_name: String,
@@ -187,9 +208,10 @@ pub enum VolumeCommand {
         max_bandwidth: Option<u64>,
         pool: Option<Option<String>>,
     },
-    /// Lets the locked gateways write again.
+    /// Ends the `Standby`, `Displaced` and `Locked` claims of the name, and clears
+    /// `permitted_gateways`. If that changes nothing, it ends the claims without a responsive connection.
     Unlock,
-    /// Refused while the volume is open, or a gateway cannot confirm that it is closed.
+    /// Refused while the volume is attached or open, or a gateway cannot confirm that it is closed.
     Rename {
         new_name: String,
     },

@@ -1,6 +1,7 @@
 //! Refusals by the controllers.
 
 use serde::{Deserialize, Serialize};
+use shell_words::quote;
 
 use crate::{AccessRefusal, GroupEpoch, GroupId, Member, NodeId, VolumeId};
 
@@ -47,9 +48,9 @@ pub enum ControlError {
     #[error("the import of volume {name:?} is unfinished; wait for it, or delete the volume")]
     VolumeIncomplete { name: String },
     #[error(
-        "volume {name:?} is open for writing on {holder_name:?}; disconnect its clients there, \
-         run `qblock volume unlock` if they have ended since its restart, \
-         or run `qblock volume detach --force`"
+        "volume {name:?} is open for writing on {holder_name:?}; disconnect its clients there, run \
+         `qblock volume transfer {0}` before a migration, or run `qblock volume detach {0} --force`",
+        quote(.name)
     )]
     VolumeInUse { name: String, holder_name: String },
     #[error("volume {name:?} has no snapshot {snapshot_name:?}; see `qblock snapshot list`")]
@@ -66,8 +67,9 @@ pub enum ControlError {
     #[error("no pool is named {name:?}; see `qblock pool list`")]
     PoolNotFound { name: String },
     #[error(
-        "volume {name:?} is open on {client_names:?}, or was when they last replied; disconnect \
-         its clients there, or add --force to a deletion or revert"
+        "volume {name:?} is open on {client_names:?}, or a client there can reconnect; disconnect \
+         its clients, run `qblock volume unlock {}` if they were killed, or add --force",
+        quote(.name)
     )]
     VolumeOpen { name: String, client_names: Vec<String> },
     #[error(
@@ -95,6 +97,28 @@ pub enum ControlError {
     InvalidValue(String),
     #[error(transparent)]
     AccessRefused(#[from] AccessRefusal),
+    #[error(
+        "volume {name:?} is attached to {gateway_names:?}; stop its guest and run `qblock volume \
+         detach {}`, or add --force",
+        quote(.name)
+    )]
+    VolumeAttached { name: String, gateway_names: Vec<String> },
+    #[error(
+        "volume {name:?} can be open in a guest from before an upgrade or a restore; stop that guest \
+         and run `qblock volume unlock {}`, or add --force",
+        quote(.name)
+    )]
+    ClientsUnknown { name: String },
+    #[error(
+        "the guest of volume {name:?} cannot be running on {gateway_name:?}; a transfer can start \
+         from {source_names:?}"
+    )]
+    InvalidSource { name: String, gateway_name: String, source_names: Vec<String> },
+    #[error(
+        "the guest of volume {name:?} can be running on any of {source_names:?}; add --from with the \
+         gateway that runs it"
+    )]
+    AmbiguousSource { name: String, source_names: Vec<String> },
 }
 
 /// Why one replica set change did not start.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{HoldScope, NodeReport, PoolStatus, SpaceSummary};
-use crate::{NodeId, Revision, StateUpdate, VolumeId};
+use crate::{NodeId, Revision, StateUpdate};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus {
@@ -24,8 +24,6 @@ pub struct ClusterStatus {
     pub holds: Vec<Hold>,
     /// Racks in which most nodes are silent. Two or more pause replacement.
     pub failed_racks: Vec<String>,
-    /// Each permitted hand-over, with the name of its target gateway.
-    pub transfers: Vec<(VolumeId, String)>,
     /// Gateways that have polled in the last few seconds.
     pub gateway_names: Vec<String>,
     /// Gateways that have stopped reporting without a shutdown.

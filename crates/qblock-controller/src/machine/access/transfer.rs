@@ -1,0 +1,185 @@
+//! Hand-overs for live migrations (W6).
+
+use std::collections::BTreeSet;
+
+use qblock_protocol::message::control::ControlError;
+use qblock_protocol::{Claim, ClaimState, Transfer, VolumeEntry, guard};
+
+use super::{ClientStatus, Survey, check_unattached, find_head_claim, set_claim_state};
+use crate::machine::catalog::check_complete;
+use crate::machine::{CommandResult, StateMachine};
+use crate::validation::ensure_argument;
+
+impl StateMachine {
+    pub(in crate::machine) fn transfer_volume(
+        &mut self,
+        mut volume: VolumeEntry,
+        source_name: Option<String>,
+        destination_name: String,
+        survey: &Survey,
+    ) -> CommandResult {
+        check_complete(&volume)?;
+        if volume.is_multi_attach && volume.attachments.is_empty() {
+            // Every gateway may write.
+            return Ok(self.publish_access_change(volume, None));
+        }
+        let source_name = match source_name {
+            Some(name) => Some(check_source(&volume, name)?),
+            None => select_source(&volume, &destination_name, survey)?,
+        };
+        let is_withdrawal = source_name.as_ref() == Some(&destination_name);
+        if !is_withdrawal {
+            check_destination(&volume, source_name.as_deref(), &destination_name)?;
+        }
+        if source_name.as_ref().is_some_and(|name| volume.find_transfer_to(name).is_some()) {
+            // The guest has migrated, and not written since.
+            if let Some(obstacle) = survey.find_responsive_holder(&volume) {
+                return Ok(obstacle);
+            }
+            let is_fenced = volume.holder.is_some();
+            if is_fenced {
+                self.raise_attach_epoch(&mut volume);
+            }
+            complete_transfer(&mut volume, survey, is_fenced);
+        }
+        volume.transfer = None;
+        if !is_withdrawal {
+            let revision = self.state.get_next_revision();
+            if volume.attachments.is_empty()
+                && let Some(claim) = find_head_claim_mut(&mut volume, &destination_name)
+                && claim.state == ClaimState::Standby
+            {
+                (claim.state, claim.revision) = (ClaimState::Reader, revision);
+            }
+            volume.transfer = Some(Transfer { source_name, destination_name, revision });
+        }
+        Ok(self.publish_access_change(volume, None))
+    }
+}
+
+/// Gives the volume to the destination of the pending transfer. `is_fenced` tells whether the source's
+/// attach epoch ends uncleanly.
+pub(super) fn complete_transfer(volume: &mut VolumeEntry, survey: &Survey, is_fenced: bool) {
+    let Transfer { source_name, destination_name, revision } =
+        volume.transfer.take().expect("the caller has found the transfer");
+    let mut attachments = volume.attachments.iter_mut();
+    if let Some(attachment) = attachments.find(|it| source_name.as_ref() == Some(&it.gateway_name))
+    {
+        (attachment.gateway_name, attachment.revision) = (destination_name, revision);
+        return;
+    }
+    if let Some(claim) = source_name.and_then(|name| find_head_claim_mut(volume, &name)) {
+        let is_silent = is_fenced || survey.get_claim_status(claim) == ClientStatus::Silent;
+        let is_displaced = is_silent && guard!("W6.silent-source-is-displaced");
+        set_claim_state(
+            claim,
+            if is_displaced { ClaimState::Displaced } else { ClaimState::Standby },
+        );
+    }
+    if let Some(claim) = find_head_claim_mut(volume, &destination_name) {
+        claim.revision = revision;
+    }
+}
+
+/// The transfer of an ID ends only by a withdrawal or a revocation.
+pub(in crate::machine) fn cancel_bare_transfer(volume: &mut VolumeEntry) {
+    if volume.attachments.is_empty() {
+        volume.transfer = None;
+    }
+}
+
+fn find_head_claim_mut<'a>(volume: &'a mut VolumeEntry, name: &str) -> Option<&'a mut Claim> {
+    volume.claims.iter_mut().find(|claim| claim.is_head() && claim.owner.name == name)
+}
+
+/// Lists the gateways from which a transfer can start.
+fn list_source_names(volume: &VolumeEntry) -> BTreeSet<&String> {
+    let transfer_names: BTreeSet<_> = (volume.transfer.iter())
+        .flat_map(|transfer| transfer.source_name.iter().chain([&transfer.destination_name]))
+        .collect();
+    if !volume.attachments.is_empty() {
+        // An entry has one transfer, so another ID of a multi-attach volume waits for its end.
+        return match volume.transfer {
+            Some(_) => transfer_names,
+            None => volume.attachments.iter().map(|it| &it.gateway_name).collect(),
+        };
+    }
+    let active_claims = || volume.iter_head_claims().filter(|claim| claim.state.is_active());
+    let names: BTreeSet<_> = active_claims()
+        .filter(|claim| {
+            claim.state == ClaimState::Writer || transfer_names.contains(&claim.owner.name)
+        })
+        .map(|claim| &claim.owner.name)
+        .collect();
+    match names.is_empty() || !guard!("W6.source-is-writer") {
+        true => active_claims().map(|claim| &claim.owner.name).collect(),
+        false => names,
+    }
+}
+
+fn check_source(volume: &VolumeEntry, source_name: String) -> Result<String, ControlError> {
+    let source_names = list_source_names(volume);
+    if source_names.contains(&source_name) {
+        return Ok(source_name);
+    }
+    let (name, source_names) = (volume.name.clone(), source_names.into_iter().cloned().collect());
+    Err(ControlError::InvalidSource { name, gateway_name: source_name, source_names })
+}
+
+/// Returns the only gateway that can run the guest, `destination_name` for a withdrawal, or `None` if
+/// the volume is closed.
+fn select_source(
+    volume: &VolumeEntry,
+    destination_name: &String,
+    survey: &Survey,
+) -> Result<Option<String>, ControlError> {
+    let mut names = list_source_names(volume);
+    let pending_source = volume.transfer.as_ref().and_then(|it| it.source_name.as_ref());
+    // An ID has no claim that would end with the source's process.
+    if let Some(attachment) =
+        volume.attachments.iter().find(|it| pending_source == Some(&it.gateway_name))
+    {
+        names.retain(|name| {
+            survey.get_attachment_status(attachment.attachment_id, name)
+                != ClientStatus::Disconnected
+        });
+        if names.is_empty() {
+            names.insert(&attachment.gateway_name);
+        }
+    }
+    if names.len() != 1 && pending_source == Some(destination_name) {
+        return Ok(Some(destination_name.clone()));
+    }
+    if names.len() > 1 {
+        let (name, source_names) = (volume.name.clone(), names.into_iter().cloned().collect());
+        return Err(ControlError::AmbiguousSource { name, source_names });
+    }
+    Ok(names.first().copied().cloned())
+}
+
+/// Fails unless the destination's first write can succeed, so that a migration stops before its start.
+fn check_destination(
+    volume: &VolumeEntry,
+    source_name: Option<&str>,
+    destination_name: &String,
+) -> Result<(), ControlError> {
+    let is_return = (source_name.and_then(|name| volume.find_transfer_to(name)))
+        .is_some_and(|pending| pending.source_name.as_ref() == Some(destination_name));
+    if !volume.attachments.is_empty() {
+        let is_taken = volume.attachments.iter().any(|it| it.gateway_name == *destination_name);
+        return if is_taken && !is_return { check_unattached(volume) } else { Ok(()) };
+    }
+    volume.check_gateway_permitted(destination_name)?;
+    let Some(claim) = find_head_claim(volume, destination_name) else { return Ok(()) };
+    if claim.state.is_stale() && guard!("W6.destination-is-not-stale") {
+        volume.check_claim_state(claim)?;
+    }
+    ensure_argument!(
+        claim.state != ClaimState::Writer || is_return || !guard!("W6.destination-is-not-writer"),
+        "{destination_name:?} has a writer of volume {:?}; stop its guest, and run `qblock volume \
+         unlock {}` if that was killed",
+        volume.name,
+        volume.name
+    );
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! Asks the clients of a volume which of its claims and IDs have a connection.
+
+use futures::future::try_join_all;
+use qblock_protocol::message::control::{Connections, HolderAction};
+use qblock_protocol::{AttachEpoch, AttachmentId, Claim, Holder, Role, VolumeEntry, VolumeId};
+use tokio::time::Instant;
+
+use super::HandlerResult;
+use super::leader::Leader;
+use super::session::{HolderWait, SessionOutcome};
+use crate::machine::{ClientStatus, Survey};
+
+impl Leader {
+    /// Surveys the selected claims. Each owner that replies has reported its pending changes.
+    pub async fn survey_claims(
+        &self,
+        volume: &VolumeEntry,
+        is_selected: impl Fn(&Claim) -> bool,
+        deadline: Instant,
+    ) -> HandlerResult<Survey> {
+        let queries = volume.claims.iter().filter(|claim| is_selected(claim)).map(async |claim| {
+            let reply = self.query_connections(&claim.owner, volume.volume_id, deadline).await?;
+            let status = classify_reply(reply, |it| it.claim_ids.contains(&claim.claim_id));
+            HandlerResult::Ok((claim.claim_id, status))
+        });
+        let claims = try_join_all(queries).await?.into_iter().collect();
+        let silent_holder = volume.holder.clone().filter(|holder| self.is_session_silent(holder));
+        Ok(Survey { claims, silent_holder, ..Survey::default() })
+    }
+
+    /// Adds the gateways on which the volume's IDs are valid to `survey`.
+    pub async fn survey_attachments(
+        &self,
+        volume: &VolumeEntry,
+        survey: &mut Survey,
+        deadline: Instant,
+    ) -> HandlerResult<()> {
+        let keys = volume.attachments.iter().flat_map(|attachment| {
+            volume.iter_gateway_names(attachment).map(|name| (attachment.attachment_id, name))
+        });
+        let queries = keys.map(async |(attachment_id, name)| {
+            let status =
+                self.query_gateway(name, volume.volume_id, attachment_id, deadline).await?;
+            HandlerResult::Ok(((attachment_id, name.clone()), status))
+        });
+        survey.attachments.extend(try_join_all(queries).await?);
+        Ok(())
+    }
+
+    pub async fn is_client_responsive(
+        &self,
+        name: &str,
+        volume_id: VolumeId,
+        deadline: Instant,
+    ) -> HandlerResult<bool> {
+        let sessions = self.list_sessions(name);
+        let queries = sessions.iter().map(|it| self.query_connections(it, volume_id, deadline));
+        Ok(try_join_all(queries).await?.iter().any(Option::is_some))
+    }
+
+    /// Any session of the gateway can have the connection.
+    async fn query_gateway(
+        &self,
+        gateway_name: &str,
+        volume_id: VolumeId,
+        attachment_id: AttachmentId,
+        deadline: Instant,
+    ) -> HandlerResult<ClientStatus> {
+        self.wait_for_session_reports(deadline).await?;
+        let sessions = self.list_sessions(gateway_name);
+        let queries = sessions.iter().map(|it| self.query_connections(it, volume_id, deadline));
+        let statuses: Vec<_> = (try_join_all(queries).await?.into_iter())
+            .map(|reply| classify_reply(reply, |it| it.attachment_ids.contains(&attachment_id)))
+            .collect();
+        let machine = self.borrow_machine();
+        // A silent session whose connection is closed belongs to an earlier process.
+        let has_paused_session = (sessions.iter().zip(&statuses)).any(|(session, &status)| {
+            status == ClientStatus::Silent && self.is_session_connected(session)
+        });
+        let has_no_client = statuses.contains(&ClientStatus::Disconnected)
+            || machine.is_gateway_stopped(gateway_name)
+            || machine.cluster().revocations().contains(Role::Gateway, gateway_name);
+        Ok(match statuses.contains(&ClientStatus::Connected) {
+            true => ClientStatus::Connected,
+            false if has_no_client && !has_paused_session => ClientStatus::Disconnected,
+            false => ClientStatus::Silent,
+        })
+    }
+
+    /// Returns `None` if the session is silent.
+    async fn query_connections(
+        &self,
+        session: &Holder,
+        volume_id: VolumeId,
+        deadline: Instant,
+    ) -> HandlerResult<Option<Connections>> {
+        let wait = HolderWait {
+            volume_id,
+            attach_epoch: AttachEpoch::ZERO,
+            action: HolderAction::ReportConnections,
+            seal: None,
+            // A gateway that has recorded its stop needs no timeout.
+            is_restart: self.borrow_machine().is_gateway_stopped(&session.name),
+            deadline,
+        };
+        match self.wait_for_session(session, wait, || true).await {
+            SessionOutcome::Reported(connections) => Ok(Some(connections)),
+            SessionOutcome::Silent => Ok(None),
+            _ => Err(self.create_retry_error()),
+        }
+    }
+}
+
+fn classify_reply(
+    reply: Option<Connections>,
+    is_connected: impl FnOnce(Connections) -> bool,
+) -> ClientStatus {
+    match reply.map(is_connected) {
+        Some(true) => ClientStatus::Connected,
+        Some(false) => ClientStatus::Disconnected,
+        None => ClientStatus::Silent,
+    }
+}
