@@ -146,7 +146,8 @@ fn replays_refused_commands_and_converts_guests_of_format_3() {
         &catalog,
         [
             ("clone", ""),
-            ("closed", ""),
+            // The gateway had not yet released its attachment.
+            ("closed", "0=writer"),
             ("displaced", "0=writer 2=displaced"),
             ("locked", "0=locked"),
             ("migrating", "0=writer 1=reader"),
