@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use qblock_disk::{Disk, WatchedDisk};
 use qblock_protocol::message::control::NodeReport;
+use qblock_protocol::message::position::StoredPosition;
 use qblock_protocol::message::rows::RowGrant;
 use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{AttachEpoch, BlockKey, GroupEntry, GroupId, Member, NodeId, VolumeId};
@@ -118,6 +119,16 @@ impl Node {
     /// Returns whether one partner's reply lets this start vote in a group (R9).
     pub fn is_confirmed(&self) -> bool {
         self.replica.identity.is_confirmed()
+    }
+
+    /// Has the effect of `qblock node confirm`. Returns `false` if the node has no incarnation.
+    pub fn confirm_start(&self) -> bool {
+        membership::confirm_for_operator(&self.replica)
+    }
+
+    /// Returns what this node stores as a partner or witness of `node_id`.
+    pub fn get_stored_position(&self, node_id: NodeId) -> Option<StoredPosition> {
+        self.replica.journal.metadata().positions.get(&node_id).copied()
     }
 
     pub fn is_voting(&self, group_id: GroupId) -> bool {

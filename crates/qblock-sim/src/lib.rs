@@ -26,7 +26,7 @@ mod runtime;
 mod schedule;
 
 pub use cluster::{
-    Cluster, ClusterOptions, ControllerLog, PageFormat, Report, RequestError, RollbackKind,
+    Cluster, ClusterOptions, ControllerLog, MachineImage, PageFormat, Report, RequestError,
     RunningNode,
 };
 pub use network::{Message, NetworkConditions, RuleAction, RuleId, SimulatedNetwork};

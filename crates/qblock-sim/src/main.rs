@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use qblock_sim::{Failure, FaultKind, Report, RollbackKind, Schedule, format_command};
+use qblock_sim::{Failure, FaultKind, Report, Schedule, format_command};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -46,8 +46,6 @@ enum Event {
 struct Summary {
     start_times: BTreeMap<u64, Instant>,
     passed_count: u64,
-    /// Schedules that ended early at a rollback whose witnesses were all unreachable.
-    rollback_limit_counts: BTreeMap<RollbackKind, u64>,
     failed_seeds: BTreeMap<String, Vec<u64>>,
     counters: BTreeMap<String, u64>,
 }
@@ -111,10 +109,7 @@ impl Summary {
         self.start_times.remove(&seed);
         match result {
             Ok(report) => {
-                match report.undetected_rollback {
-                    Some(kind) => *self.rollback_limit_counts.entry(kind).or_default() += 1,
-                    None => self.passed_count += 1,
-                }
+                self.passed_count += 1;
                 for (name, count) in report.counters {
                     *self.counters.entry(name).or_default() += count;
                 }
@@ -138,13 +133,9 @@ impl Summary {
     }
 
     fn print_totals(&self, elapsed: Duration) {
-        let Self { passed_count, rollback_limit_counts, .. } = self;
-        let rollback_limit_count: u64 = rollback_limit_counts.values().sum();
+        let passed_count = self.passed_count;
         let failed_count: usize = self.failed_seeds.values().map(Vec::len).sum();
-        println!(
-            "{passed_count} passed, {failed_count} failed, {rollback_limit_count} ended at the \
-             rollback detection limit {rollback_limit_counts:?}, in {elapsed:.1?}"
-        );
+        println!("{passed_count} passed, {failed_count} failed, in {elapsed:.1?}");
     }
 
     fn exit_if_stuck(&self, excluded_kinds: &[FaultKind]) {

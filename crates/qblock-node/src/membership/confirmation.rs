@@ -64,10 +64,14 @@ pub(crate) fn confirm_next_start(
 }
 
 pub(super) async fn handle_confirm_start(replica: &Replica, request: ConfirmStart) -> bool {
-    let identity = &replica.identity;
-    let is_same_start = identity.boot.get().boot_id == request.boot_id;
-    let Some(member) = identity.get_member().filter(|_| is_same_start) else { return false };
-    if !identity.is_confirmed() {
+    let is_same_start = replica.identity.boot.get().boot_id == request.boot_id;
+    (is_same_start || !guard!("R9.operator-confirms-one-start")) && confirm_for_operator(replica)
+}
+
+/// Returns `false` if the node has no incarnation.
+pub(crate) fn confirm_for_operator(replica: &Replica) -> bool {
+    let Some(member) = replica.identity.get_member() else { return false };
+    if !replica.identity.is_confirmed() {
         confirm_start(replica, member, "the operator");
     }
     true

@@ -101,10 +101,6 @@ impl CopyMonitor {
         }
     }
 
-    pub(crate) fn remove_obligations(&mut self, name: &Rc<str>) {
-        self.nodes.entry(name.clone()).or_default().obligations.clear();
-    }
-
     /// Takes the last view of a node that is about to stop.
     pub(crate) fn record_stop(&mut self, cluster: &Cluster, node: &RunningNode) {
         let view = self.scan_node(&cluster.groups.borrow(), node);
@@ -243,6 +239,13 @@ impl CopyMonitor {
             }
             self.scan_nodes(cluster);
             let (acceptance, key) = (obligation.acceptance, obligation.acceptance.key);
+            if node.get_member() == Some(obligation.member)
+                && cluster.is_member_rolled_back(&node.name, obligation.member)
+                && self.is_vote_redundant(&node.name, acceptance)
+            {
+                cluster.increment_counter("node.redundant_lost_vote_count");
+                continue;
+            }
             assert!(
                 self.has_drop_evidence(cluster, &obligation, has_purged)
                     || (is_damaged && !node.is_voting(cluster.compute_group_id(key))),
@@ -251,6 +254,18 @@ impl CopyMonitor {
                 self.describe_key(key)
             );
         }
+    }
+
+    /// Returns whether a rollback may undo a vote of `name` unnoticed (R9): no node has committed the
+    /// record, or two others hold it.
+    fn is_vote_redundant(&self, name: &str, Acceptance { key, record, .. }: Acceptance) -> bool {
+        let has_record = |view: &NodeView| {
+            view.entries.get(&key).is_some_and(|state| state.record.version >= record.version)
+        };
+        let holders =
+            self.nodes.iter().filter(|(other, view)| ***other != *name && has_record(view));
+        self.keys[&key].committed.is_none_or(|(committed, _)| committed != record)
+            || holders.count() >= QUORUM_SIZE
     }
 
     fn has_drop_evidence(

@@ -17,6 +17,7 @@ pub(super) struct DiskDamage {
     pub(super) lost_member: Option<Member>,
     /// Whether the disk was replaced since the node last completed a start.
     pub(super) is_replaced: bool,
+    pub(super) was_replaced: bool,
     /// A flipped bit can stay unnoticed until any later restart.
     pub(super) has_bit_flips: bool,
     /// Whether reads of intact pages have failed for a time.
@@ -73,7 +74,8 @@ impl Cluster {
         self.roll_back_disk(name, &DiskSnapshot::default());
     }
 
-    /// Kills the node and restores `snapshot` on a filesystem with free space.
+    /// Kills the node and restores `snapshot` on a filesystem with free space. The rest of its machine
+    /// is unchanged.
     pub fn roll_back_disk(&self, name: &str, snapshot: &DiskSnapshot) {
         tracing::info!("replacing the disk of {name}");
         self.kill_process(name);
@@ -84,6 +86,7 @@ impl Cluster {
         host.damage.update(|damage| DiskDamage {
             lost_member: lost_member.max(damage.lost_member),
             is_replaced: true,
+            was_replaced: true,
             ..damage
         });
     }
@@ -194,7 +197,11 @@ impl Cluster {
     }
 
     pub(crate) fn is_member_damaged(&self, name: &str, member: Member) -> bool {
-        self.has_bit_flips(name) || self.get_host(name).damage.get().lost_member >= Some(member)
+        self.has_bit_flips(name) || self.is_member_rolled_back(name, member)
+    }
+
+    pub(crate) fn is_member_rolled_back(&self, name: &str, member: Member) -> bool {
+        self.get_host(name).damage.get().lost_member >= Some(member)
     }
 
     pub(crate) fn count_damaged_nodes(&self) -> usize {

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::disk_faults::DiskDamage;
 use super::gateway::Gateway;
+use super::position_files::MemoryFile;
 use super::{Cluster, RunningNode};
 use crate::network::{DEAD_PEER_TIMEOUT, Endpoint, MIN_OUTAGE_DURATION, draw_duration};
 use crate::process::Process;
@@ -27,6 +28,10 @@ pub(super) struct Host {
     pub(super) slot_count: u32,
     pub(super) disk: MemoryDisk,
     pub(super) damage: Cell<DiskDamage>,
+    pub(super) runtime_file: Rc<MemoryFile>,
+    pub(super) witness_file: Rc<MemoryFile>,
+    /// Set from a reboot until a process of the node is confirmed.
+    pub(super) needs_confirmation: Cell<bool>,
     /// Whether an injected disk fault may end the running process.
     pub(super) may_exit: Cell<bool>,
     pub(super) has_exited: Cell<bool>,
@@ -34,9 +39,7 @@ pub(super) struct Host {
     was_paused: Cell<bool>,
     pub(super) needs_restart: Cell<bool>,
     /// The time by which every peer has noticed the earlier stops of the process.
-    pub(super) close_time: Cell<Instant>,
-    /// The time since which the process accepts connections.
-    pub(super) start_time: Cell<Instant>,
+    close_time: Cell<Instant>,
     /// The latest time at which the process became able to answer, after a start or a long pause.
     pub(super) stall_end_time: Cell<Instant>,
     pause_time: Cell<Option<Instant>>,
@@ -69,6 +72,11 @@ impl Host {
             self.was_stopped.set(true);
             drop(process);
         }
+    }
+
+    pub(super) fn erase_memory(&self) {
+        self.runtime_file.record.take();
+        self.needs_confirmation.set(true);
     }
 
     /// Returns whether the running process has been starting or paused at some time since `time`.
@@ -146,7 +154,9 @@ impl Cluster {
             was_paused: Cell::new(false),
             needs_restart: Cell::new(false),
             close_time: Cell::new(Instant::now()),
-            start_time: Cell::new(Instant::now()),
+            runtime_file: Rc::default(),
+            witness_file: Rc::default(),
+            needs_confirmation: Cell::new(true),
             stall_end_time: Cell::new(Instant::now()),
             pause_time: Cell::new(None),
             process: RefCell::default(),
@@ -165,7 +175,6 @@ impl Cluster {
             return;
         }
         tracing::info!("starting {name}");
-        host.start_time.set(Instant::now());
         host.stall_end_time.set(Instant::now());
         host.pause_time.set(None);
         let endpoint = Endpoint::new(&self.network, host.role, name);
@@ -198,17 +207,20 @@ impl Cluster {
         self.stop_process(name, Duration::ZERO);
     }
 
-    /// Ends the process and loses unsynced writes. Its peers notice after a random delay.
+    /// Ends the process and loses unsynced writes and the machine's memory. Its peers notice after a random delay.
     pub fn cut_power(&self, name: &str) {
         self.get_disk(name).crash();
         let close_delay = draw_duration(&mut self.rng.borrow_mut(), DEAD_PEER_TIMEOUT);
         self.stop_process(name, close_delay);
+        self.get_host(name).erase_memory();
     }
 
     fn stop_process(&self, name: &str, close_delay: Duration) {
         let host = self.get_host(name);
         tracing::info!(?close_delay, "stopping {name}");
-        self.record_witness_stop(&host);
+        if host.disk.is_powered_off() {
+            host.erase_memory();
+        }
         if let Some(node) = self.get_node(name) {
             self.record_node_stop(&host, &node);
         }

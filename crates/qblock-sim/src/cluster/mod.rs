@@ -2,6 +2,7 @@
 
 mod admin;
 mod client;
+mod confirmation;
 mod controllers;
 mod disk_faults;
 mod gateway;
@@ -9,9 +10,9 @@ mod host;
 mod node;
 mod options;
 mod page_format;
-mod rollback;
+mod position_files;
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -20,7 +21,6 @@ use qblock_controller::ServiceConfig;
 use qblock_protocol::{BlockKey, ClusterState, GroupId, Revision, Role};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 pub use self::controllers::ControllerLog;
@@ -29,8 +29,7 @@ use self::host::Host;
 pub use self::node::RunningNode;
 pub use self::options::ClusterOptions;
 pub use self::page_format::PageFormat;
-pub use self::rollback::RollbackKind;
-use self::rollback::RollbackMonitor;
+pub use self::position_files::MachineImage;
 use crate::check::copies::CopyMonitor;
 use crate::check::groups::GroupLog;
 use crate::check::history::Recorder;
@@ -51,9 +50,6 @@ pub struct Report {
     pub digest: u64,
     /// Faults, results of requests, and the production code's own counters.
     pub counters: BTreeMap<String, u64>,
-    /// Set if the run ended early because a node voted after a rollback whose witnesses were all
-    /// unreachable. The promises do not cover what follows.
-    pub undetected_rollback: Option<RollbackKind>,
 }
 
 /// Processes named `controller-N`, `node-N` and `gateway-N`. Nodes and gateways are assigned to
@@ -67,9 +63,6 @@ pub struct Cluster {
     counters: RefCell<BTreeMap<String, u64>>,
     /// Each unfinished operator command holds a clone.
     command_token: Rc<()>,
-    rollbacks: RefCell<RollbackMonitor>,
-    undetected_rollback: Cell<Option<RollbackKind>>,
-    rollback_limit_reached: Notify,
     pub(crate) groups: Rc<RefCell<GroupLog>>,
     recorder: Rc<RefCell<Recorder>>,
     pub(crate) votes: RefCell<VoteLog>,
@@ -96,23 +89,15 @@ impl Cluster {
             cluster.start_processes().await;
             tokio::select! {
                 biased;
-                () = cluster.rollback_limit_reached.notified() => {}
                 () = cluster.check_periodically() => unreachable!("the periodic check never ends"),
                 () = Box::pin(scenario(cluster.clone())) => {}
             }
-            let undetected_rollback = cluster.undetected_rollback.get();
-            if undetected_rollback.is_none() {
-                cluster.copies.borrow_mut().check_cluster(cluster);
-            }
+            cluster.copies.borrow_mut().check_cluster(cluster);
             cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
             cluster.recorder.borrow_mut().limit_write_levels(&cluster.votes.borrow());
             cluster.recorder.borrow().check_history();
             cluster.add_run_counters(start_time.elapsed());
-            Report {
-                digest: cluster.network.get_digest(),
-                counters: cluster.counters.take(),
-                undetected_rollback,
-            }
+            Report { digest: cluster.network.get_digest(), counters: cluster.counters.take() }
         })
     }
 
@@ -131,9 +116,6 @@ impl Cluster {
             hosts: RefCell::default(),
             counters: RefCell::default(),
             command_token: Rc::new(()),
-            rollbacks: RefCell::default(),
-            undetected_rollback: Cell::new(None),
-            rollback_limit_reached: Notify::new(),
             groups: Rc::default(),
             recorder: Rc::default(),
             votes: RefCell::default(),

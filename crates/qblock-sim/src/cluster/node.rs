@@ -103,6 +103,8 @@ impl Cluster {
         );
         let mut config = NodeConfig::new(description, store, self.create_cluster_config(host));
         config.maintenance_interval = MAINTENANCE_INTERVAL;
+        config.runtime_file = Some(host.runtime_file.clone());
+        config.witness_file = Some(host.witness_file.clone());
         (self.options.configure_node)(&mut config, &mut self.rng.borrow_mut());
         config
     }
@@ -136,7 +138,6 @@ impl Cluster {
                     });
                     host.node.replace(Rc::downgrade(&running_node));
                     host.stall_end_time.set(Instant::now());
-                    self.record_node_start(&host, &running_node);
                     running_node.run(listener).await
                 }
                 Err(error)
@@ -172,25 +173,21 @@ impl Cluster {
         let (_, recovery) =
             Store::open(Rc::new(disk), config).await.expect("a damaged store opens");
         let damage = host.damage.get();
-        if let Some((member, sequence)) = damage.last_position
+        if let Some((_, sequence)) = damage.last_position
             && damage.is_replaced
             && recovery.outcome == RecoveryOutcome::Intact
             && recovery.sequence < sequence
         {
             tracing::info!(?sequence, recovered = ?recovery.sequence, "the log was rolled back");
             self.increment_counter("node.rollback_count");
-            self.record_rollback(host, member, recovery.sequence.get());
             host.damage.set(DiskDamage { rolled_back_sequence: Some(recovery.sequence), ..damage });
         }
     }
 
     pub(super) fn check_node_step(self: &Rc<Self>, host: &Rc<Host>) {
-        self.observe_witnesses(host);
         if let Some(node) = host.node.borrow().upgrade() {
-            self.check_rollback(host, &node);
-            if self.undetected_rollback.get().is_none() {
-                self.copies.borrow_mut().check_step(self, &node);
-            }
+            self.check_confirmation(host, &node);
+            self.copies.borrow_mut().check_step(self, &node);
         }
         let needs_restart = host.needs_restart.take();
         if needs_restart

@@ -33,12 +33,6 @@ pub struct ClusterOptions {
     pub page_format: PageFormat,
     /// Adjusts a node's configuration at each start.
     pub configure_node: fn(&mut NodeConfig, &mut SmallRng),
-    /// Whether a node must detect each rollback that a running process has witnessed. Otherwise one
-    /// whose witnesses were all unreachable may stay undetected, which ends the run.
-    pub are_witnesses_reachable: bool,
-    /// Whether a node whose disk was not rolled back starts without the wait for witnesses, so that
-    /// it votes again while the other faults last.
-    pub skips_witness_wait: bool,
     /// Whether clients store the witnesses and marks of a write with two votes, as real ones do.
     /// Many scripted scenarios need a write without marks, so only random schedules always set it.
     pub persists_witnesses: bool,
@@ -62,8 +56,6 @@ impl Default for ClusterOptions {
             client_config: ClientConfig::default(),
             page_format: PageFormat::Plain,
             configure_node: |_, _| {},
-            are_witnesses_reachable: true,
-            skips_witness_wait: false,
             persists_witnesses: false,
         }
     }

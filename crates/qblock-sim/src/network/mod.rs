@@ -193,14 +193,7 @@ impl SimulatedNetwork {
         self.digest.get()
     }
 
-    /// Returns whether a fault has blocked a connection or a comparison of witnesses between the two
-    /// processes at some time since `time`.
-    pub(crate) fn has_outage_since(&self, names: [&Rc<str>; 2], time: Instant) -> bool {
-        self.record_held_packets();
-        self.outages.borrow().get_end_time(names) >= Some(time)
-    }
-
-    /// Like [`Self::has_outage_since`], for messages of any method.
+    /// Returns whether a fault has blocked a message between the two processes since `time`.
     pub(crate) fn has_fault_since(&self, names: [&Rc<str>; 2], time: Instant) -> bool {
         self.record_held_packets();
         self.outages.borrow().get_fault_end_time(names) >= Some(time)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use qblock_protocol::message::control::VolumeCommand;
-use qblock_protocol::message::{block, change, control, repair, session};
+use qblock_protocol::message::{block, change, control, position, repair};
 use qblock_protocol::{BlockIndex, BlockKey, LayerId, Method, PAGES_PER_BLOCK, VolumeEntry};
 use tokio::time::{sleep, timeout};
 
@@ -63,10 +63,14 @@ impl Driver {
 
     /// Rolls back a node of whose last positions often only one process knows.
     pub(super) async fn hide_rollback(&self, name: String) {
-        let rule_id = self.cluster.network().add_rule(RuleAction::Drop, |message| {
+        let faulty_name = self.faulty_node_name.borrow().clone();
+        let image_boot_id =
+            (self.cluster.get_node(&faulty_name)).map(|it| it.get_boot_position().boot_id);
+        let rule_id = self.cluster.network().add_rule(RuleAction::Drop, move |message| {
+            let report = message.decode_request::<position::ReportPosition>();
             message.is_request::<block::Commit>()
                 || message.is_request::<control::Heartbeat>()
-                || message.is_request::<session::ReportWitnesses>()
+                || report.is_some_and(|it| Some(it.witness.position.boot_id) == image_boot_id)
         });
         let interruptions = async {
             self.hold_fault().await;

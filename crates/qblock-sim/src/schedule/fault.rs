@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use qblock_protocol::Method;
 use qblock_protocol::message::control::NodeCommand;
-use qblock_protocol::message::{block, change, control, pending_limit, repair, session};
+use qblock_protocol::message::{block, change, control, pending_limit, position, repair, session};
 use tokio::time::{sleep, timeout};
 
 use super::{AMPLE_SLOT_COUNT, Driver, FaultKind, RESERVE_SLOT_COUNT};
@@ -41,7 +41,8 @@ const METHOD_IDS: &[u16] = &[
     control::RaiseEpochs::ID,
     control::ReportResolved::ID,
     repair::ListEntries::ID,
-    change::CompareWitnesses::ID,
+    position::ReportPosition::ID,
+    position::StorePositions::ID,
     change::OfferGroups::ID,
     change::FetchCurrentBlock::ID,
     change::VoteOnChanges::ID,
@@ -223,10 +224,10 @@ impl Driver {
                 self.stop_processes(&[name.into()], false).await;
             }
             FaultKind::Rollback => {
-                let (snapshot, replacement_count) =
-                    (disk.take_snapshot(), self.disk_replacement_count.get());
+                let (image, replacement_count) =
+                    (cluster.take_machine_image(name), self.disk_replacement_count.get());
                 self.hold_fault().await;
-                // After another rollback, this snapshot could be the newer state.
+                // After another rollback, this image could be the newer state.
                 if self.disk_replacement_count.get() != replacement_count {
                     return;
                 }
@@ -234,7 +235,10 @@ impl Driver {
                 if self.draw_bool(0.3) {
                     cluster.cut_power(name);
                 }
-                cluster.roll_back_disk(name, &snapshot);
+                match self.draw_bool(0.7) {
+                    true => cluster.restore_machine(name, &image),
+                    false => cluster.roll_back_disk(name, &image.data),
+                }
                 self.stop_processes(&[name.into()], false).await;
             }
             FaultKind::QuotaChange => {

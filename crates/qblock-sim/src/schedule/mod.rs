@@ -93,8 +93,6 @@ impl Schedule {
             configure_node,
             uses_raft: rng.random_bool(0.4),
             page_format: if is_extended { PageFormat::TrailingCrc } else { PageFormat::Plain },
-            are_witnesses_reachable: is_always_available,
-            skips_witness_wait: rng.random_bool(0.7),
             persists_witnesses: true,
             ..ClusterOptions::default()
         };
@@ -161,7 +159,11 @@ impl Schedule {
                 disk_replacement_count: Cell::new(0),
                 has_wiped_controller: Cell::new(false),
             });
-            driver.run_schedule().await;
+            tokio::select! {
+                biased;
+                never = driver.cluster.confirm_waiting_nodes() => match never {},
+                () = driver.run_schedule() => {}
+            }
         })
     }
 }
