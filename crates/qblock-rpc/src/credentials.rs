@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use qblock_protocol::{ClusterId, Role};
-use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tempfile::NamedTempFile;
 use x509_parser::parse_x509_certificate;
 use x509_parser::x509::X509Name;
@@ -24,6 +24,8 @@ const IDENTITY_FILE: &str = "identity.pem";
 pub enum CredentialsError {
     #[error("cannot access {path:?}: {error}")]
     Io { path: PathBuf, error: io::Error },
+    #[error("cannot use {path:?}: {error}; restore the file, or issue new credentials")]
+    InvalidFile { path: PathBuf, error: Box<CredentialsError> },
     #[error("malformed PEM credentials: {0}")]
     Pem(#[from] pem::Error),
     #[error("the certificate does not name a qblock cluster, role and process")]
@@ -82,10 +84,20 @@ pub struct Credentials {
 impl Credentials {
     /// Reads `ca.pem` and `identity.pem` from `directory`.
     pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
-        Ok(Self {
-            authority_pem: read_pem_file(directory.join(AUTHORITY_CERTIFICATE_FILE))?,
-            identity_pem: read_pem_file(directory.join(IDENTITY_FILE))?,
-        })
+        let [authority_path, identity_path] =
+            [AUTHORITY_CERTIFICATE_FILE, IDENTITY_FILE].map(|name| directory.join(name));
+        let credentials = Self {
+            authority_pem: read_pem_file(authority_path.clone())?,
+            identity_pem: read_pem_file(identity_path.clone())?,
+        };
+        let name_file =
+            |path| |error| CredentialsError::InvalidFile { path, error: Box::new(error) };
+        (CertificateDer::from_pem_slice(credentials.authority_pem.as_bytes()).map_err(Into::into))
+            .map_err(name_file(authority_path))?;
+        (credentials.parse_certificate())
+            .and_then(|_| Ok(PrivateKeyDer::from_pem_slice(credentials.identity_pem.as_bytes())?))
+            .map_err(name_file(identity_path))?;
+        Ok(credentials)
     }
 
     /// Replaces the credentials in `directory`. A running process uses them for new connections.

@@ -31,4 +31,4 @@ pub use relay::RelayNetwork;
 pub use responder::{Responder, ServerConnection};
 pub use router::Router;
 pub use segments::Segments;
-pub use tcp::{Poller, TcpNetwork, bind_tcp_listener};
+pub use tcp::{Poller, TcpNetwork, bind_tcp_listener, list_failed_lookups};

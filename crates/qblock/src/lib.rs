@@ -6,6 +6,7 @@ mod config_file;
 mod data_directory;
 mod export_uri;
 mod image;
+mod log_limit;
 mod monitor;
 mod process_report;
 mod restore_marker;

@@ -12,7 +12,7 @@ use qblock_protocol::message::control::{ProcessReport, ReportProcess};
 use qblock_quorum::{Cluster, ControllersUnavailable};
 use tokio::time::{sleep, timeout};
 
-use crate::authority::run_renewal;
+use crate::authority::{read_current_certificate, run_renewal};
 use crate::export_uri::ServerUri;
 use crate::service::read_host_name;
 use crate::units::convert_to_unix_seconds;
@@ -93,7 +93,7 @@ impl<'a> ProcessReporter<'a> {
     }
 
     async fn create_report(&self) -> ProcessReport {
-        let certificate = self.directory.read_current_certificate();
+        let certificate = read_current_certificate(self.directory).await;
         let counters = match self.gateway {
             Some(gateway) => gateway.collect_counters().await.ok(),
             None => None,

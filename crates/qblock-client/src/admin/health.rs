@@ -176,6 +176,11 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
         format_names(&status.down_gateways),
     );
 
+    add_reason(
+        "processes whose certificate has expired, so that their new connections fail; run \
+         `qblock credentials issue` for each",
+        format_names(&status.expired_certificates),
+    );
     let failed_links = status.links.failed_targets.iter().flat_map(|((_, source), targets)| {
         targets.iter().map(move |(_, target)| format!("{source} to {target}"))
     });

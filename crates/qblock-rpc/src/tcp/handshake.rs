@@ -213,7 +213,7 @@ pub(super) mod tests {
     use futures::future::try_join;
     use qblock_protocol::{ClusterId, Role};
 
-    use super::super::tls::TlsConfigurations;
+    use super::super::tls::CurrentTls;
     use super::{AsyncRead, AsyncWrite, PREAMBLE, TlsSession, check_preamble, perform_handshake};
     use crate::CertificateAuthority;
 
@@ -226,7 +226,7 @@ pub(super) mod tests {
         let expiry_time = SystemTime::now() + Duration::from_hours(1);
         let credentials = authority.issue_credentials(Role::Node, "node", expiry_time).unwrap();
         credentials.save(directory.path()).unwrap();
-        let mut tls = TlsConfigurations::load(directory.path()).unwrap();
+        let tls = CurrentTls::open(directory.path()).unwrap().get();
         let client = perform_handshake(tls.create_client(Role::Node).unwrap(), client);
         let server = perform_handshake(tls.create_server().unwrap(), server);
         try_join(client, server).await.unwrap().into()

@@ -15,8 +15,6 @@ mod socket;
 mod stream;
 mod tls;
 
-use std::cell::RefCell;
-use std::net::ToSocketAddrs;
 use std::path::Path;
 use std::rc::Rc;
 use std::task::{Context, Poll};
@@ -37,9 +35,11 @@ use self::link::LinkResources;
 use self::movable_link::MovableLink;
 use self::network_thread::NetworkThread;
 pub use self::poller::Poller;
+pub use self::resolver::list_failed_lookups;
+use self::resolver::{open_address_file, resolve_listen_address};
 pub use self::socket::bind_tcp_listener;
 use self::socket::connect_stream;
-use self::tls::TlsConfigurations;
+use self::tls::CurrentTls;
 use crate::{CredentialsError, Link, Listener, Network, PeerIdentity, RpcError};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -53,7 +53,7 @@ const KEEPALIVE: TcpKeepalive =
 /// One thread's access to the cluster over TCP.
 #[derive(Clone)]
 pub struct TcpNetwork {
-    tls: Rc<RefCell<TlsConfigurations>>,
+    tls: CurrentTls,
     resources: Rc<LinkResources>,
     network_thread: Rc<NetworkThread>,
 }
@@ -61,7 +61,7 @@ pub struct TcpNetwork {
 impl TcpNetwork {
     /// Uses the [`crate::Credentials`] in `credentials_directory`.
     ///
-    /// They are read again for each new connection, so renewing them needs no restart.
+    /// They are read again every second, so renewing them needs no restart.
     pub fn open(credentials_directory: &Path) -> Result<Rc<dyn Network>, CredentialsError> {
         Self::open_with_polling(credentials_directory, Duration::ZERO)
     }
@@ -71,7 +71,8 @@ impl TcpNetwork {
         credentials_directory: &Path,
         poll_duration: Duration,
     ) -> Result<Rc<dyn Network>, CredentialsError> {
-        let tls = Rc::new(RefCell::new(TlsConfigurations::load(credentials_directory)?));
+        let tls = CurrentTls::open(credentials_directory)?;
+        open_address_file(credentials_directory);
         let resources = Rc::new(LinkResources::new(Some(poll_duration)));
         let network_thread = Rc::new(NetworkThread::new(
             thread::available_parallelism().is_ok_and(|count| count.get() > 1),
@@ -81,12 +82,12 @@ impl TcpNetwork {
 
     async fn connect_link(&self, address: &str, expected_role: Role) -> io::Result<Rc<dyn Link>> {
         let stream = connect_stream(address).await?;
-        let handshake = self.tls.borrow_mut().create_client(expected_role)?;
+        let handshake = self.tls.get().create_client(expected_role)?;
         self.start_link(stream, handshake).await
     }
 
     async fn accept_link(&self, stream: TcpStream) -> io::Result<Rc<dyn Link>> {
-        let handshake = self.tls.borrow_mut().create_server()?;
+        let handshake = self.tls.get().create_server()?;
         self.start_link(stream, handshake).await
     }
 
@@ -132,7 +133,7 @@ impl TcpNetwork {
 
 impl Network for TcpNetwork {
     fn is_gateway(&self) -> bool {
-        self.tls.borrow().role == Role::Gateway
+        self.tls.get().role == Role::Gateway
     }
 
     fn connect(
@@ -157,11 +158,11 @@ impl Network for TcpNetwork {
     }
 
     fn sign_message(&self, message: &[u8]) -> Option<Vec<u8>> {
-        self.tls.borrow_mut().get_current_signer().sign_message(message)
+        self.tls.get().signer.sign_message(message)
     }
 
     fn verify_signature(&self, message: &[u8], signature: &[u8]) -> Option<PeerIdentity> {
-        self.tls.borrow().signer.verify_signature(message, signature)
+        self.tls.get().signer.verify_signature(message, signature)
     }
 }
 
@@ -197,7 +198,8 @@ async fn complete_handshake(
 }
 
 fn bind_listener(address: &str) -> io::Result<(TcpListener, String)> {
-    let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let address =
+        *resolve_listen_address(address)?.first().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let listener = bind_tcp_listener(address)?;
     let local_address = listener.local_addr()?.to_string();
     Ok((listener, local_address))

@@ -1,16 +1,16 @@
 //! TLS settings, rebuilt whenever the credential files change.
 
-use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{io, thread};
 
 use qblock_protocol::Role;
 use rustls::client::{Resumption, UnbufferedClientConnection};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, UnbufferedServerConnection, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -19,13 +19,10 @@ use super::signature::MessageSigner;
 use crate::credentials::format_server_name;
 use crate::{Credentials, CredentialsError};
 
-/// Shortest time between two reads of the credential files for a signature.
-const SIGNER_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// Time between two reads of the credential files.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct TlsConfigurations {
-    credentials_directory: PathBuf,
-    credentials: Credentials,
-    last_read_time: Instant,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     pub(super) signer: MessageSigner,
@@ -33,8 +30,7 @@ pub(super) struct TlsConfigurations {
 }
 
 impl TlsConfigurations {
-    pub(super) fn load(credentials_directory: &Path) -> Result<Self, CredentialsError> {
-        let credentials = Credentials::load(credentials_directory)?;
+    fn new(credentials: &Credentials) -> Result<Self, CredentialsError> {
         let mut roots = RootCertStore::empty();
         for certificate in CertificateDer::pem_slice_iter(credentials.authority_pem.as_bytes()) {
             roots.add(certificate?)?;
@@ -74,9 +70,6 @@ impl TlsConfigurations {
 
         Ok(Self {
             role: credentials.parse_certificate()?.identity.role,
-            credentials_directory: credentials_directory.into(),
-            credentials,
-            last_read_time: Instant::now(),
             client: Arc::new(client),
             server: Arc::new(server),
             signer,
@@ -84,40 +77,67 @@ impl TlsConfigurations {
     }
 
     pub(super) fn create_client(
-        &mut self,
+        &self,
         expected_role: Role,
     ) -> io::Result<UnbufferedClientConnection> {
-        self.reload_if_changed();
         let server_name = format_server_name(expected_role).try_into();
         let server_name = server_name.expect("server names are valid DNS names");
         UnbufferedClientConnection::new(self.client.clone(), server_name).map_err(io::Error::other)
     }
 
-    pub(super) fn create_server(&mut self) -> io::Result<UnbufferedServerConnection> {
-        self.reload_if_changed();
+    pub(super) fn create_server(&self) -> io::Result<UnbufferedServerConnection> {
         UnbufferedServerConnection::new(self.server.clone()).map_err(io::Error::other)
     }
+}
 
-    /// A process can keep its connections for longer than a certificate's lifetime.
-    pub(super) fn get_current_signer(&mut self) -> &MessageSigner {
-        if self.last_read_time.elapsed() >= SIGNER_RELOAD_INTERVAL {
-            self.reload_if_changed();
-        }
-        &self.signer
+/// The configurations of the latest valid credential files.
+///
+/// A thread reads the files, so that a slow directory delays no request. It ends after the last clone is dropped.
+#[derive(Clone)]
+pub(super) struct CurrentTls(Arc<Mutex<Arc<TlsConfigurations>>>);
+
+impl CurrentTls {
+    pub(super) fn open(directory: &Path) -> Result<Self, CredentialsError> {
+        let mut credentials = Credentials::load(directory)?;
+        let current = Arc::new(Mutex::new(Arc::new(TlsConfigurations::new(&credentials)?)));
+        let (directory, weak_current) = (directory.to_owned(), Arc::downgrade(&current));
+        let mut reload = move |current: &Mutex<_>| {
+            let loaded = Credentials::load(&directory)?;
+            if loaded != credentials {
+                let configurations = Arc::new(TlsConfigurations::new(&loaded)?);
+                *current.lock().expect("no holder panics") = configurations;
+                credentials = loaded;
+                tracing::info!(?directory, "loaded renewed credentials");
+            }
+            Ok::<_, CredentialsError>(())
+        };
+        thread::spawn(move || {
+            let mut had_failed = false;
+            while let () = thread::sleep(RELOAD_INTERVAL)
+                && let Some(current) = weak_current.upgrade()
+            {
+                let result = reload(&current);
+                if let Err(error) = &result
+                    && !had_failed
+                {
+                    tracing::warn!(%error, "keeping the previous credentials");
+                }
+                had_failed = result.is_err();
+            }
+        });
+        Ok(Self(current))
     }
 
-    fn reload_if_changed(&mut self) {
-        self.last_read_time = Instant::now();
-        let directory = &self.credentials_directory;
-        if Credentials::load(directory).is_ok_and(|credentials| credentials == self.credentials) {
-            return;
-        }
-        match Self::load(directory) {
-            Ok(reloaded) => {
-                tracing::info!(?directory, "loaded renewed credentials");
-                *self = reloaded;
-            }
-            Err(error) => tracing::warn!(%error, "keeping the previous credentials"),
-        }
+    pub(super) fn get(&self) -> Arc<TlsConfigurations> {
+        self.0.lock().expect("no holder panics").clone()
+    }
+}
+
+impl Credentials {
+    /// Checks that the key matches the certificate, and that peers accept that at this machine's time.
+    pub fn verify(&self) -> Result<(), CredentialsError> {
+        let signer = TlsConfigurations::new(self)?.signer;
+        signer.verifier.verify_client_cert(&signer.certificate, &[], UnixTime::now())?;
+        Ok(())
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use qblock_client::ClusterDirectory;
 use qblock_protocol::Role;
 use qblock_protocol::message::authority::{CertificateGrant, RequestCertificate};
-use qblock_rpc::{Connection, Credentials, PrivateKey, TcpNetwork};
+use qblock_rpc::{CertificateInfo, Connection, Credentials, PrivateKey, TcpNetwork};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -21,7 +21,7 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_hours(1);
 const CHECKS_PER_LIFETIME: u32 = 100;
 
-/// Writes the cluster directory of the process `name`, unless it has an unexpired certificate.
+/// Writes the cluster directory of the process `name`, unless it has a valid certificate.
 pub async fn enroll_process(
     token: &EnrollmentToken,
     name: &str,
@@ -32,7 +32,9 @@ pub async fn enroll_process(
     let existing =
         open_owned_directory(output_directory, token_certificate.cluster_id, role, name)?;
     let now = SystemTime::now();
-    if let Some(existing) = existing.filter(|existing| existing.certificate().expiry_time > now) {
+    if let Some(existing) = existing
+        && Credentials::load(existing.path())?.verify().is_ok()
+    {
         return Ok(existing);
     }
     ensure!(
@@ -64,7 +66,7 @@ pub async fn run_renewal(directory: &ClusterDirectory) -> Infallible {
         return pending().await;
     }
     loop {
-        let certificate = directory.read_current_certificate();
+        let certificate = read_current_certificate(directory).await;
         let lifetime =
             certificate.expiry_time.duration_since(certificate.issue_time).unwrap_or_default();
         if SystemTime::now() >= certificate.issue_time + lifetime / 2 {
@@ -75,6 +77,13 @@ pub async fn run_renewal(directory: &ClusterDirectory) -> Infallible {
         }
         sleep((lifetime / CHECKS_PER_LIFETIME).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL)).await;
     }
+}
+
+/// Reads the file on another thread, because the caller's thread can serve requests.
+pub async fn read_current_certificate(directory: &ClusterDirectory) -> CertificateInfo {
+    let reader = directory.clone();
+    (spawn_blocking(move || reader.read_current_certificate()).await)
+        .unwrap_or_else(|_| directory.certificate().clone())
 }
 
 pub(super) fn get_authority_address(directory: &ClusterDirectory) -> Result<&str> {
@@ -97,11 +106,18 @@ async fn request_credentials(
     let key = PrivateKey::generate()?;
     let request =
         RequestCertificate { role, name: name.into(), public_key_pem: key.to_public_pem() };
+    // A renewal runs on a thread that serves requests. After this read, the files are cached.
+    let path = credentials_directory.to_owned();
+    let authority_pem = spawn_blocking(move || Credentials::load(&path)).await??.authority_pem;
     let network = TcpNetwork::open(credentials_directory)?;
     let call = Connection::connect(&network, address, Role::Admin).call(&request);
     let reply = async { anyhow::Ok(timeout(REQUEST_TIMEOUT, call).await??) };
     let grant = (reply.await.context("no reply from `qblock authority run`")?)
         .map_err(|reason| anyhow!("the authority refused the certificate: {reason}"))?;
-    let authority_pem = Credentials::load(credentials_directory)?.authority_pem;
-    Ok((key.into_credentials(&authority_pem, &grant.certificate_pem), grant))
+    let credentials = key.into_credentials(&authority_pem, &grant.certificate_pem);
+    credentials.verify().context(
+        "the new certificate is not valid here, so it was not stored; compare the clocks of this \
+         machine and of `qblock authority run`",
+    )?;
+    Ok((credentials, grant))
 }

@@ -4,6 +4,6 @@ mod client;
 mod server;
 mod token;
 
-pub use self::client::{enroll_process, renew_certificate, run_renewal};
+pub use self::client::{enroll_process, read_current_certificate, renew_certificate, run_renewal};
 pub use self::server::serve_authority;
 pub use self::token::EnrollmentToken;

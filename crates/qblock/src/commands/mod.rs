@@ -34,8 +34,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::LocalRuntime;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::config_file::append_file_options;
+use crate::log_limit::LogLimit;
 use crate::output::print_line;
 
 const MAX_QUEUED_LOG_LINES: usize = 8192;
@@ -169,6 +172,8 @@ fn initialize_logging() -> WorkerGuard {
         .with_ansi(stderr().is_terminal())
         // Reporting a failed write to standard error would panic.
         .log_internal_errors(false)
+        .finish()
+        .with(LogLimit::default())
         .init();
     guard
 }

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use qblock_client::admin::{Capacity, NodeSummary, Status};
 use qblock_protocol::REPLICA_COUNT;
+use qblock_rpc::list_failed_lookups;
 
 use super::GlobalOptions;
 use crate::output::{format_fields, format_table, format_timestamp};
@@ -13,7 +14,10 @@ const MAX_LISTED_NODES: usize = 40;
 
 pub(super) async fn print_status(options: &GlobalOptions) -> Result<()> {
     let admin = options.connect_admin()?;
-    let status = admin.fetch_status().await?;
+    let mut status = admin.fetch_status().await?;
+    status.activities.extend(list_failed_lookups().into_iter().map(|host| {
+        format!("the lookup of host {host:?} fails on this machine, so its last address is used")
+    }));
     if !status.controllers.is_empty() {
         options.open_directory()?.update_controllers(admin.cluster(), &status.controllers).await;
     }

@@ -6,11 +6,11 @@ mod reachability;
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
-    ControllerInfo, GetStatus, Hold, NodeReport, PoolStatus, SpaceRates, SpaceReport,
+    ControllerInfo, GetStatus, Hold, NodeReport, PoolStatus, ProcessStatus, SpaceRates, SpaceReport,
 };
 use qblock_protocol::message::inspect::{GetNodeReport, ProbeNode};
 use qblock_protocol::message::link::{GetLinkStatus, LinkStatus, PROBE_BYTES};
@@ -66,6 +66,8 @@ pub struct Status {
     /// Labels that can put two members of a group into one failure domain. Part of `reasons`.
     #[serde(skip)]
     pub label_faults: Vec<String>,
+    /// The running processes that can open no new connection, each with its role.
+    pub expired_certificates: Vec<String>,
     /// The links from controllers and gateways that have been failing for 10 s.
     #[serde(skip)]
     pub links: LinkStatus,
@@ -228,6 +230,7 @@ impl Admin {
         let status = Status {
             is_cache_abandoned,
             label_faults,
+            expired_certificates: list_expired_certificates(&processes),
             controllers: reply.controllers.controllers,
             gateways: reply.gateway_names,
             down_gateways: reply.down_gateway_names,
@@ -331,6 +334,16 @@ impl Status {
         assess_health(&mut self, state);
         self
     }
+}
+
+fn list_expired_certificates(processes: &[ProcessStatus]) -> Vec<String> {
+    let has_expired = |process: &&ProcessStatus| {
+        let expiry_time =
+            UNIX_EPOCH + Duration::from_secs(process.report.certificate_expires_unix_seconds);
+        process.is_running && expiry_time <= SystemTime::now()
+    };
+    let expired = processes.iter().filter(has_expired);
+    expired.map(|process| format!("{} {}", process.role, process.name)).collect()
 }
 
 fn count_memberships(state: &ClusterState) -> BTreeMap<NodeId, Memberships> {
