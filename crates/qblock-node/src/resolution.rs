@@ -229,7 +229,7 @@ async fn resolve_entries(replica: &Replica, round: &Round) -> BTreeSet<BlockKey>
 }
 
 /// Discards a last write of disk format 1 of which no member has an intact copy (R17). Its writer
-/// cannot connect to this release, so none can appear later.
+/// cannot connect to this release, so none can appear later. A lost member may have had one (R21).
 async fn discard_if_torn(replica: &Replica, key: BlockKey) -> Option<()> {
     let state = replica.store.get_state(key)?;
     (state.ballot.is_possibly_torn() && !state.is_committed).then_some(())?;
@@ -240,6 +240,10 @@ async fn discard_if_torn(replica: &Replica, key: BlockKey) -> Option<()> {
             let status = replica.cluster.call_node(member.node_id, &request).await.ok()?;
             (status == CopyStatus::Absent).then_some(())?;
         }
+    }
+    if group.members.iter().any(|&member| replica.cluster.state().is_member_lost(member)) {
+        let volume = replica.cluster.state().get_volume(key.volume_id).cloned()?;
+        replica.cluster.require_block_loss(&volume, key, state.record).await.ok()?;
     }
     replica.log.wait_for_space(2, 0).await;
     tracing::warn!(%key, version = %request.version, "discarding a torn write of disk format 1");

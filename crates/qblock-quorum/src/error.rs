@@ -68,6 +68,11 @@ pub enum QuorumError {
     Undecided(BlockKey),
     #[error("no reachable member has an intact payload for {0}")]
     PayloadUnavailable(BlockKey),
+    #[error(
+        "the latest write to the block at offset_bytes={offset_bytes} of volume {volume_name:?} may be \
+         lost; overwrite all 64 KiB of it, or see `qblock loss list` and `qblock loss accept`"
+    )]
+    BlockLost { volume_name: String, offset_bytes: u64 },
     #[error("volume_id={0} or its snapshot does not exist")]
     NotFound(VolumeId),
     #[error("the controllers have not yet placed the groups")]

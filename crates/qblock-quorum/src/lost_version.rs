@@ -2,12 +2,16 @@
 //! was lost (R17).
 //!
 //! With three members that answer, `resolve` finds a majority without that version. Here the lost
-//! member can never answer, so the version's holder reports its predecessor instead.
+//! member can never answer, so the version's holder reports its predecessor instead. The lost member
+//! may have accepted the version, so a loss first makes that predecessor doubtful (R21).
 
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{CopyStatus, Prepare, VerifyCopy};
-use qblock_protocol::{Ballot, BlockKey, BlockState, NodeId, QUORUM_SIZE};
+use qblock_protocol::message::control::AddBlockLoss;
+use qblock_protocol::{
+    Ballot, BlockKey, BlockState, NodeId, QUORUM_SIZE, Record, VolumeEntry, guard,
+};
 
 use crate::{Cluster, QuorumError, Resolution, Votes};
 
@@ -50,8 +54,31 @@ impl Cluster {
                 return Err(unavailable());
             }
         }
+        let record = state.record;
         *state = get_fallback(state).ok_or_else(unavailable)?;
+        self.require_block_loss(&context.volume, key, record).await?;
         tracing::warn!(%key, version = %request.version, "giving up an uncommitted version without a copy");
         self.commit_highest_record(&context, key, ballot, &states).await
+    }
+
+    /// Succeeds only if `volume` has a loss that covers `record`. Otherwise it asks the leader for one,
+    /// and fails, so that the caller starts again under the attach epoch of that loss.
+    pub async fn require_block_loss(
+        self: &Rc<Self>,
+        volume: &VolumeEntry,
+        key: BlockKey,
+        record: Record,
+    ) -> Result<(), QuorumError> {
+        if !guard!("R17.loss-before-giving-up") || volume.is_doubtful(key.layer_id, key, record) {
+            return Ok(());
+        }
+        let (version, loss_change_count) = (record.version, volume.group_rebuild_count);
+        match self.call_controller(&AddBlockLoss { key, version, loss_change_count }).await {
+            Ok(Ok(update)) => {
+                self.merge_state(update);
+                Err(QuorumError::StateChanged)
+            }
+            _ => Err(QuorumError::PayloadUnavailable(key)),
+        }
     }
 }

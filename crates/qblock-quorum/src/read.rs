@@ -69,6 +69,19 @@ pub struct BlockValue {
     pub source: Option<NodeId>,
 }
 
+impl BlockValue {
+    /// Returns whether a lost write can supersede this value (R21), so that it must not be used as the
+    /// block's content. `volume` and `target` are those of the read that has returned it.
+    #[inline]
+    pub fn is_doubtful(&self, volume: &VolumeEntry, target: ReadTarget) -> bool {
+        let top_layer_id = match target {
+            ReadTarget::Head => volume.head_layer_id,
+            ReadTarget::Snapshot(layer_id) => layer_id,
+        };
+        volume.is_doubtful(top_layer_id, self.key, self.record)
+    }
+}
+
 pub(crate) fn needs_pages(query: &BlockQuery, record: Record) -> bool {
     record.kind == RecordKind::Payload
         && !query.pages.is_empty()

@@ -45,7 +45,7 @@ impl Admin {
             let result = copy_volume(&volume, &entry, &report_progress).await;
             volume.flush_replicas().await;
             copied_bytes += result?;
-            // A group rebuild can have lost copies whose source is intact.
+            // A loss can have removed copies whose source is intact (R21).
             self.fetch_state().await?;
             let previous_entry = std::mem::replace(&mut entry, get_entry()?);
             if entry.group_rebuild_count == previous_entry.group_rebuild_count {
@@ -94,7 +94,7 @@ async fn copy_stripe(
     loop {
         let result = volume.copy_inherited_blocks(block_indexes).await;
         let is_transient = match &result {
-            Ok(_) => false,
+            Ok(_) | Err(VolumeError::Quorum(QuorumError::BlockLost { .. })) => false,
             Err(VolumeError::Quorum(QuorumError::NotFound(_))) => {
                 volume.context.get_volume(volume.volume_id).is_ok()
             }

@@ -11,6 +11,7 @@ mod forecast;
 mod fsck;
 mod health;
 mod locate;
+mod losses;
 mod push;
 mod rebuild;
 mod snapshot_usage;
@@ -41,7 +42,8 @@ pub use self::forecast::Forecast;
 pub use self::fsck::{BlockCounts, CopyChecker, FsckReport, GroupCheck};
 pub use self::health::Health;
 pub use self::locate::{BlockLocation, CopyLocation};
-pub use self::rebuild::{AffectedVolume, LostGroup, RebuildError, RebuildReport};
+pub use self::losses::{DoubtfulRange, LossReport};
+pub use self::rebuild::{AffectedVolume, LostGroup, RebuildError, RebuildOptions, RebuildReport};
 use self::snapshot_usage::RetainedBytesCache;
 pub use self::status::{NodeState, NodeSummary, Status};
 pub use self::usage::{UsageReport, UsageSummary};
@@ -114,6 +116,16 @@ pub enum AdminError {
          copies; start them, or run `qblock node remove NODE --force` for each one that will not return"
     )]
     SourcesMissing { node_names: Vec<String> },
+    #[error(
+        "nothing was changed, because the gateways or clients {client_names:?} do not reply and can have \
+         cached blocks of the affected snapshots; reconnect them, or stop them and pass --force"
+    )]
+    ClientsSilent { client_names: Vec<String> },
+    #[error(
+        "volume {name:?} has snapshots, in which no block can be discarded; delete them, or accept the \
+         candidates without --zeros"
+    )]
+    ZerosNeedNoSnapshots { name: String },
 }
 
 /// Administers a cluster. It needs a certificate with the admin role and a tokio `LocalSet`.

@@ -1,30 +1,28 @@
 //! Rebuilds the groups in which two or three members were removed or lost their disks (R9).
 //!
-//! Their members cannot decide a replica set change, so the operator's command does.
+//! Their members cannot decide a replica set change, so the operator's command does. Its first change
+//! adds a loss to each affected volume (R21).
 
 use std::collections::BTreeSet;
-use std::iter::successors;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::change::CollectCopies;
 use qblock_protocol::message::control::{
-    BeginChanges, ChangeRefusal, ChangeRequest, DecidedChange, FenceHolder, ListCandidates,
-    RecordOutcomes,
+    BeginChanges, ChangeRefusal, ChangeRequest, DecidedChange, ListCandidates, RecordOutcomes,
 };
 use qblock_protocol::message::session::{FetchState, Hello};
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
-    ChangeOutcome, ClusterState, FailureDomains, GroupEntry, GroupId, NodeId, ReplicaSetChange,
-    Revision, STRIPE_BYTES, StripeIndex, VolumeEntry, VolumeId, compute_group_id,
+    ChangeOutcome, ClusterState, FailureDomains, GroupEntry, GroupId, GroupSet, NodeId,
+    ReplicaSetChange, Revision, STRIPE_BYTES, StripeIndex, VolumeEntry, compute_group_id,
 };
 use qblock_quorum::CallError;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use super::{Admin, AdminError};
-use crate::leader_contact::STALE_STATE_TIMEOUT;
 
 const CONCURRENT_GROUP_COUNT: usize = 8;
 /// Limits the attempts for one group, because a source that is down fails every receiver.
@@ -33,6 +31,14 @@ const MAX_FAILED_RECEIVER_COUNT: usize = 8;
 const COLLECTION_TIMEOUT: Duration = Duration::from_hours(1);
 /// Time in which a node that has just been started must reply.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RebuildOptions {
+    /// In a group with an intact member, a key that this member lacks gets no candidate.
+    pub is_survivor_only: bool,
+    /// Declares that the gateways and other clients that do not reply have stopped (W9).
+    pub is_forced: bool,
+}
 
 /// What a rebuild may lose.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -56,6 +62,12 @@ pub struct AffectedVolume {
     pub stripe_indexes: Vec<StripeIndex>,
 }
 
+impl RebuildReport {
+    fn list_group_ids(&self) -> GroupSet {
+        self.groups.iter().map(|group| group.group_id).collect()
+    }
+}
+
 impl Admin {
     /// Lists the groups without a majority, and the data that they hold. Changes nothing.
     pub async fn find_lost_groups(&self) -> Result<RebuildReport, AdminError> {
@@ -68,10 +80,10 @@ impl Admin {
             let survivor = survivor.map(|member| self.get_node_name(member.node_id));
             report.groups.push(LostGroup { group_id, survivor });
         }
-        let group_ids = BTreeSet::from_iter(report.groups.iter().map(|group| group.group_id));
-        for volume in state.iter_volumes().filter(|_| !group_ids.is_empty()) {
-            let stripe_indexes = list_affected_stripes(&state, volume, &group_ids);
-            if !stripe_indexes.is_empty() {
+        let group_ids = report.list_group_ids();
+        for volume in state.iter_volumes() {
+            if volume.may_have_writes_in(&group_ids, state.group_count()) {
+                let stripe_indexes = list_affected_stripes(&state, volume, &group_ids);
                 report.volumes.push(AffectedVolume { name: volume.name.clone(), stripe_indexes });
             }
         }
@@ -80,22 +92,26 @@ impl Admin {
 
     /// Gives each group of `report` a majority again, from the copies that are left.
     ///
-    /// A block whose latest write reached only lost disks returns to an earlier content. Every node
-    /// must be running or removed. Repeat the call after a failure.
-    pub async fn rebuild_groups(&self, report: &RebuildReport) -> Result<(), AdminError> {
-        let volume_ids = list_dependent_volumes(&*self.fetch_state().await?, report);
-        if !report.groups.is_empty() {
-            self.check_source_nodes().await?;
+    /// Every block of these groups then fails to read until it is overwritten or its volume's losses
+    /// are accepted. Every node must be running or removed. Repeat the call after a failure.
+    pub async fn rebuild_groups(
+        &self,
+        report: &RebuildReport,
+        options: RebuildOptions,
+    ) -> Result<(), AdminError> {
+        if report.groups.is_empty() {
+            return Ok(());
         }
-        self.wait_for_cache_expiry(&volume_ids).await;
-        self.fence_holders(report).await?;
-        let rebuilds = stream::iter(&report.groups).map(async |&LostGroup { group_id, .. }| {
-            let result = self.rebuild_group(group_id).await;
-            result
-                .map_err(|source| AdminError::RebuildFailed { group_id, source: Box::new(source) })
-        });
-        let results: Vec<_> = rebuilds.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
-        results.into_iter().collect()
+        self.fetch_leader_state().await?;
+        self.check_source_nodes().await?;
+        let group_ids = report.list_group_ids();
+        let group_count = self.cluster.state().group_count();
+        let is_affected = |volume: &VolumeEntry| volume.may_have_writes_in(&group_ids, group_count);
+        self.invalidate_snapshot_caches(is_affected, options.is_forced).await?;
+        // An activation that the controllers have missed can leave a majority, which needs no loss.
+        run_for_groups(&group_ids, async |group_id| self.finish_change(group_id).await).await?;
+        run_for_groups(&group_ids, async |group_id| self.rebuild_group(group_id, options).await)
+            .await
     }
 
     /// Fails unless every node replies. Any node can hold the latest copy, as a surplus or cached one.
@@ -112,57 +128,55 @@ impl Admin {
         if node_names.is_empty() { Ok(()) } else { Err(AdminError::SourcesMissing { node_names }) }
     }
 
-    /// A client answers from its cache of a snapshot until it learns that the group has lost its
-    /// majority, or its leader's last reply expires.
-    async fn wait_for_cache_expiry(&self, volume_ids: &[VolumeId]) {
-        let has_snapshots = |&volume_id: &VolumeId| {
-            (self.cluster.state().get_volume(volume_id)).is_some_and(|it| !it.snapshots.is_empty())
-        };
-        if volume_ids.iter().any(has_snapshots) {
-            sleep(STALE_STATE_TIMEOUT).await;
-        }
+    fn find_lost_group(&self, group_id: GroupId) -> Option<GroupEntry> {
+        let state = self.cluster.state();
+        state.get_group(group_id).copied().filter(|group| state.is_majority_lost(group))
     }
 
-    /// A holder patches the versions that it has cached, which the rebuild can replace.
-    async fn fence_holders(&self, report: &RebuildReport) -> Result<(), AdminError> {
-        let volume_ids = list_dependent_volumes(&*self.fetch_state().await?, report);
-        for volume_id in volume_ids {
-            self.call_leader(&FenceHolder { volume_id }).await?;
+    /// Ends a change that the members of a lost group have left in progress.
+    async fn finish_change(&self, group_id: GroupId) -> Result<(), RebuildError> {
+        if let Some(group) = self.find_lost_group(group_id)
+            && let Some(change) = group.change
+        {
+            let outcome = self.find_outcome(group_id, &group, change).await?;
+            self.record_outcome(DecidedChange { group_id, change_epoch: group.epoch, outcome })
+                .await?;
         }
         Ok(())
     }
 
-    async fn rebuild_group(&self, group_id: GroupId) -> Result<(), RebuildError> {
-        let find_lost_group = || {
-            let state = self.cluster.state();
-            state.get_group(group_id).copied().filter(|group| state.is_majority_lost(group))
-        };
+    async fn record_outcome(&self, change: DecidedChange) -> Result<(), AdminError> {
+        self.cluster
+            .merge_state(self.call_leader(&RecordOutcomes { changes: vec![change] }).await?);
+        Ok(())
+    }
+
+    async fn rebuild_group(
+        &self,
+        group_id: GroupId,
+        options: RebuildOptions,
+    ) -> Result<(), RebuildError> {
         // The nodes that have failed to collect the copies, as on a small disk.
         let (mut failed_ids, mut last_error) = (BTreeSet::new(), None);
-        while let Some(group) = find_lost_group() {
-            let (change_epoch, outcome) = match group.change {
-                Some(change) => (group.epoch, self.find_outcome(group_id, &group, change).await?),
-                None => {
-                    let Some(change) = self.choose_change(&group, &failed_ids).await? else {
-                        return Err(last_error.unwrap_or(RebuildError::NoReceiver));
-                    };
-                    match self.prepare_member(group_id, &group, change).await {
-                        Err(error @ RebuildError::Collection(_))
-                            if failed_ids.len() < MAX_FAILED_RECEIVER_COUNT =>
-                        {
-                            failed_ids.insert(change.joining.node_id);
-                            last_error = Some(error);
-                            continue;
-                        }
-                        result => result?,
-                    }
-                    (group.epoch.next(), ChangeOutcome::Activate)
-                }
+        loop {
+            self.finish_change(group_id).await?;
+            let Some(group) = self.find_lost_group(group_id) else { return Ok(()) };
+            let Some(change) = self.choose_change(&group, &failed_ids).await? else {
+                return Err(last_error.unwrap_or(RebuildError::NoReceiver));
             };
-            let changes = vec![DecidedChange { group_id, change_epoch, outcome }];
-            self.cluster.merge_state(self.call_leader(&RecordOutcomes { changes }).await?);
+            match self.prepare_member(group_id, &group, change, options).await {
+                Err(error @ RebuildError::Collection(_))
+                    if failed_ids.len() < MAX_FAILED_RECEIVER_COUNT =>
+                {
+                    failed_ids.insert(change.joining.node_id);
+                    last_error = Some(error);
+                    continue;
+                }
+                result => result?,
+            }
+            let (change_epoch, outcome) = (group.epoch.next(), ChangeOutcome::Activate);
+            self.record_outcome(DecidedChange { group_id, change_epoch, outcome }).await?;
         }
-        Ok(())
     }
 
     /// Returns the outcome that a surviving node knows for an unfinished change, or else `Abort`.
@@ -194,13 +208,17 @@ impl Admin {
         group_id: GroupId,
         group: &GroupEntry,
         change: ReplicaSetChange,
+        RebuildOptions { is_survivor_only, .. }: RebuildOptions,
     ) -> Result<(), RebuildError> {
         let changes = vec![ChangeRequest { group_id, expected_epoch: group.epoch, change }];
         let reply = self.call_leader(&BeginChanges { changes }).await?;
         self.cluster.merge_state(reply.update.clone());
         reply.results.into_iter().collect::<Result<(), _>>()?;
-        let request =
-            CollectCopies { update: reply.update, change_id: (group_id, group.epoch.next()) };
+        let request = CollectCopies {
+            update: reply.update,
+            change_id: (group_id, group.epoch.next()),
+            is_survivor_only,
+        };
         let connection = self.cluster.connect_node(change.joining.node_id)?;
         connection.call(&request, COLLECTION_TIMEOUT).await?.map_err(RebuildError::Collection)
     }
@@ -226,31 +244,28 @@ impl Admin {
     }
 }
 
-/// Lists the volumes with a stripe in the groups of `report`, and their clones.
-fn list_dependent_volumes(state: &ClusterState, report: &RebuildReport) -> Vec<VolumeId> {
-    let group_ids = BTreeSet::from_iter(report.groups.iter().map(|group| group.group_id));
-    let affected_ids: BTreeSet<_> = (state.iter_volumes())
-        .filter(|volume| {
-            !group_ids.is_empty() && !list_affected_stripes(state, volume, &group_ids).is_empty()
-        })
-        .map(|volume| volume.volume_id)
-        .collect();
-    let get_parent_id =
-        |&volume_id: &VolumeId| Some(state.get_volume(volume_id)?.parent?.volume_id);
-    (state.iter_volumes().map(|volume| volume.volume_id))
-        .filter(|&id| successors(Some(id), get_parent_id).any(|id| affected_ids.contains(&id)))
-        .collect()
+/// Runs `operation` for every group, and returns the first error.
+async fn run_for_groups(
+    group_ids: &GroupSet,
+    operation: impl AsyncFn(GroupId) -> Result<(), RebuildError>,
+) -> Result<(), AdminError> {
+    let operations = stream::iter(group_ids.iter()).map(async |group_id| {
+        let result = operation(group_id).await;
+        result.map_err(|source| AdminError::RebuildFailed { group_id, source: Box::new(source) })
+    });
+    let results: Vec<_> = operations.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
+    results.into_iter().collect()
 }
 
 fn list_affected_stripes(
     state: &ClusterState,
     volume: &VolumeEntry,
-    group_ids: &BTreeSet<GroupId>,
+    group_ids: &GroupSet,
 ) -> Vec<StripeIndex> {
     let stripe_count = volume.size_bytes.div_ceil(STRIPE_BYTES as u64) as u32;
     ((0..stripe_count).map(StripeIndex::new))
         .filter(|&stripe_index| {
-            group_ids.contains(&compute_group_id(
+            group_ids.contains(compute_group_id(
                 volume.volume_id,
                 stripe_index,
                 state.group_count(),

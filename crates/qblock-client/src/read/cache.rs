@@ -2,7 +2,7 @@
 //!
 //! Payload is keyed by block key and version, so it is never stale. Whether that version is still
 //! the current one is confirmed by a quorum on every read, except in a snapshot. There, one
-//! confirmation holds for the epoch of the block's group, since a group rebuild can change a record.
+//! confirmation holds for one [`RecordEpoch`], since a loss can change a record (R21).
 
 use std::rc::Rc;
 
@@ -30,6 +30,8 @@ const MAX_REPEAT_COUNT: u32 = 256;
 pub(super) type HistoryKey = (VolumeId, ReadTarget, BlockIndex);
 /// A committed record with the key of the layer that holds it.
 pub(super) type LocatedRecord = (BlockKey, Record);
+/// The epoch of a block's group and its volume's count of changes of losses.
+pub(super) type RecordEpoch = (GroupEpoch, u32);
 
 pub(crate) struct ReadCache {
     history: LruCache<HistoryKey, BlockHistory, FxBuildHasher>,
@@ -44,8 +46,8 @@ pub(crate) struct ReadCache {
 
 struct BlockHistory {
     located_record: LocatedRecord,
-    /// The epoch of the block's group before the read that returned `located_record`.
-    group_epoch: Option<GroupEpoch>,
+    /// The value before the read that returned `located_record`.
+    record_epoch: Option<RecordEpoch>,
     /// Reads of this version in the current period. Beyond `hot_read_count`, only misses count.
     read_count: u32,
     copy_status: CopyStatus,
@@ -116,13 +118,13 @@ impl ReadCache {
         &mut self,
         key: HistoryKey,
         mask: PageMask,
-        group_epoch: Option<GroupEpoch>,
+        record_epoch: Option<RecordEpoch>,
         select_copy_node: impl Fn(BlockKey) -> Option<NodeId>,
     ) -> ReadPlan {
         let has_memory = self.has_memory();
         let mut plan = ReadPlan { mask, ..ReadPlan::default() };
         let Some(history) = self.history.get_mut(&key) else { return plan };
-        if key.1 != ReadTarget::Head && history.group_epoch != group_epoch {
+        if key.1 != ReadTarget::Head && history.record_epoch != record_epoch {
             return plan;
         }
         let (block_key, record) = *plan.expected_record.insert(history.located_record);
@@ -176,14 +178,14 @@ impl ReadCache {
         &mut self,
         key: HistoryKey,
         located_record: LocatedRecord,
-        group_epoch: Option<GroupEpoch>,
+        record_epoch: Option<RecordEpoch>,
     ) {
         self.remove_block(key);
         if located_record.1.kind == RecordKind::Payload || key.1 != ReadTarget::Head {
             let copy_status = CopyStatus::Unknown;
             self.history.insert(
                 key,
-                BlockHistory { located_record, group_epoch, read_count: 1, copy_status },
+                BlockHistory { located_record, record_epoch, read_count: 1, copy_status },
             );
         }
     }

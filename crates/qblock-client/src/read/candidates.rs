@@ -15,13 +15,16 @@ use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteH
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{
     BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE, REPLICA_COUNT,
-    StripeIndex, compute_group_id, guard,
+    StripeIndex, VolumeEntry, compute_group_id, guard,
 };
 use qblock_quorum::{CallError, QuorumError, ReadTarget, VoterPosition, WitnessPolicy};
 use qblock_rpc::RpcError;
 use tokio::time::{Instant, timeout_at};
 
 use super::Reader;
+
+/// Bounds the time and memory of one listing of a volume with losses.
+const MAX_LOSS_STRIPES: u32 = 1 << 16;
 
 /// A superset of the blocks that do not read as zeros.
 pub(crate) struct Candidates {
@@ -38,6 +41,16 @@ impl Candidates {
             let offsets = (0..BLOCKS_PER_STRIPE).filter(|offset| mask & (1 << offset) != 0);
             offsets.map(|offset| stripe_index.to_block_index(offset)).collect()
         })
+    }
+
+    /// Adds the blocks in the losses of `volume`, of which no member need have a record (R21).
+    fn add_losses(&mut self, volume: &VolumeEntry, start_index: u32) {
+        if !volume.losses.is_empty() {
+            let end_index = self.end_index.min(start_index.saturating_add(MAX_LOSS_STRIPES));
+            let masks = ((start_index..end_index).map(StripeIndex::new))
+                .map(|stripe_index| (stripe_index, volume.compute_loss_mask(stripe_index)));
+            self.merge(masks.filter(|&(_, mask)| mask != 0), end_index);
+        }
     }
 
     fn merge(&mut self, masks: impl IntoIterator<Item = (StripeIndex, u16)>, end_index: u32) {
@@ -78,6 +91,12 @@ impl Reader<'_> {
         let mut union = Candidates { block_masks: BTreeMap::new(), end_index: stripe_indexes.end };
         for Candidates { block_masks, end_index } in listings {
             union.merge(block_masks, end_index);
+        }
+        // This follows the listings, because the members' replies can have brought a loss.
+        for reader in self.iter_chain().filter(|_| guard!("R21.listing")) {
+            if let Ok(volume) = self.context.get_volume(reader.volume_id) {
+                union.add_losses(&volume, stripe_indexes.start);
+            }
         }
         Ok(union)
     }

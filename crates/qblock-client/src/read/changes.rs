@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use qblock_protocol::{BLOCK_BYTES, LayerId, STRIPE_BYTES, Snapshot, VolumeEntry};
+use qblock_protocol::{BLOCK_BYTES, LayerId, STRIPE_BYTES, Snapshot, VolumeEntry, guard};
 use qblock_quorum::{QuorumError, ReadTarget};
 
 use super::Reader;
@@ -48,12 +48,14 @@ impl Reader<'_> {
         max_count: usize,
         last_list: &Cell<Option<ChangeList>>,
     ) -> Result<Vec<ChangeExtent>, QuorumError> {
-        // A group rebuild leaves no record of the blocks of the base snapshot that it has changed.
-        if base_layer_id < self.context.get_volume(self.volume_id)?.rebuilt_layer_id {
-            return Ok(vec![ChangeExtent {
-                length_bytes: range.end - range.start,
-                is_changed: true,
-            }]);
+        // A loss leaves no record of the blocks that it has changed (R21).
+        let precedes_loss = || {
+            let volume = self.context.get_volume(self.volume_id)?;
+            Ok::<_, QuorumError>(base_layer_id < volume.rebuilt_layer_id)
+        };
+        let whole_range = ChangeExtent { length_bytes: range.end - range.start, is_changed: true };
+        if precedes_loss()? {
+            return Ok(vec![whole_range]);
         }
         let list = match last_list.take() {
             Some(list)
@@ -67,6 +69,10 @@ impl Reader<'_> {
                 self.run_listing(&range, listing).await?
             }
         };
+        // The members' replies can have brought the loss.
+        if guard!("R21.change-listing") && precedes_loss()? {
+            return Ok(vec![whole_range]);
+        }
         let extents = list.iter_extents(range).take(max_count).collect();
         last_list.set(Some(list));
         Ok(extents)

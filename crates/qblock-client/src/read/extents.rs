@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use futures::future::try_join_all;
-use qblock_protocol::{BLOCK_BYTES, PageMask, STRIPE_BYTES};
+use qblock_protocol::{BLOCK_BYTES, PageMask, STRIPE_BYTES, guard};
 use qblock_quorum::QuorumError;
 
 use super::{BlockData, BlockRequest, Reader};
@@ -56,7 +56,10 @@ impl Reader<'_> {
             }
         };
         for (&(block_index, _), data) in requests.iter().flatten().zip(blocks.iter().flatten()) {
-            if let BlockData::Payload(_) = data {
+            // A copy skips holes, so a doubtful block must count as data, whose read then fails.
+            if matches!(data, BlockData::Payload(_))
+                || (guard!("R21.block-status") && matches!(data, BlockData::Doubtful(_)))
+            {
                 extend_to(get_block_offset(block_index), true);
                 extend_to(get_block_offset(block_index) + BLOCK_BYTES as u64, false);
             }

@@ -3,12 +3,12 @@
 use futures::future::{join, join_all};
 use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::{
-    BlockIndex, GroupEpoch, NodeId, PAGE_BYTES, PageMask, RecordKind, compute_group_id,
+    BlockIndex, NodeId, PAGE_BYTES, PageMask, RecordKind, compute_group_id, guard,
 };
-use qblock_quorum::{BlockValue, QuorumError, ReadTarget};
+use qblock_quorum::{BlockValue, QuorumError, ReadTarget, StripeValue};
 use smallvec::SmallVec;
 
-use super::cache::{HistoryKey, LocatedRecord, ReadPlan};
+use super::cache::{HistoryKey, LocatedRecord, ReadPlan, RecordEpoch};
 use super::{BlockData, BlockRequest, Reader, StripeData};
 
 /// The progress of one block's read.
@@ -18,6 +18,8 @@ struct BlockRead {
     /// The block's current record, once it is confirmed. `plan.pages` then belongs to it.
     confirmed_record: Option<LocatedRecord>,
     source: PayloadSource,
+    /// Whether a lost write can supersede `confirmed_record`. Such a record is never cached.
+    is_doubtful: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +34,7 @@ impl BlockRead {
     fn is_complete(&self) -> bool {
         self.confirmed_record.is_some_and(|(_, record)| {
             record.kind != RecordKind::Payload
+                || self.is_doubtful
                 || self.plan.mask.is_empty()
                 || !matches!(self.source, PayloadSource::Member(_))
                 || self.plan.pages.is_some()
@@ -46,7 +49,8 @@ impl BlockRead {
     }
 
     /// Applies the members' reply to `query`.
-    fn apply_value(&mut self, query: &BlockQuery, value: BlockValue) {
+    fn apply_value(&mut self, query: &BlockQuery, (value, is_doubtful): (BlockValue, bool)) {
+        self.is_doubtful = is_doubtful;
         self.confirmed_record = Some((value.key, value.record));
         if query.cached_version.is_none() || self.confirmed_record != self.plan.expected_record {
             (self.plan.pages, self.source) = (value.pages, PayloadSource::Member(value.source));
@@ -65,15 +69,15 @@ impl Reader<'_> {
         if is_coalesced {
             self.wait_for_running_reads(requests).await;
         }
-        let group_epoch = self.get_group_epoch(requests);
+        let record_epoch = self.get_record_epoch(requests);
         let hot_keys = self.predict_hot_blocks(requests);
         if !hot_keys.is_empty() {
             // Boxed to keep the future of the common case small.
-            Box::pin(self.locate_hot_blocks(requests, hot_keys, group_epoch)).await?;
+            Box::pin(self.locate_hot_blocks(requests, hot_keys, record_epoch)).await?;
         }
         let mut reads: SmallVec<[BlockRead; 1]> = requests
             .iter()
-            .map(|&(block_index, mask)| self.plan_read(block_index, mask, group_epoch))
+            .map(|&(block_index, mask)| self.plan_read(block_index, mask, record_epoch))
             .collect();
         let _running_read = (is_coalesced && !reads.iter().all(|read| read.plan.pages.is_some()))
             .then(|| self.register_running_read(requests));
@@ -93,16 +97,22 @@ impl Reader<'_> {
                 reads[index].apply_value(query, value);
             }
         }
-        Ok(reads.into_iter().map(|read| self.finish_read(read, group_epoch)).collect())
+        Ok(reads.into_iter().map(|read| self.finish_read(read, record_epoch)).collect())
     }
 
-    /// Returns `None` for a snapshot's blocks while a group rebuild can change their records.
-    fn get_group_epoch(self, requests: &[BlockRequest]) -> Option<GroupEpoch> {
+    /// Returns `None` for the head, whose reads are all confirmed, and while a group rebuild can change
+    /// the records of a snapshot.
+    fn get_record_epoch(self, requests: &[BlockRequest]) -> Option<RecordEpoch> {
+        if self.target == ReadTarget::Head {
+            return None;
+        }
         let state = self.context.cluster.state();
         let group_count = Some(state.group_count()).filter(|&count| count > 0)?;
         let stripe_index = requests.first()?.0.to_stripe_index();
         let group = state.get_group(compute_group_id(self.volume_id, stripe_index, group_count))?;
-        (self.target == ReadTarget::Head || !state.is_majority_lost(group)).then_some(group.epoch)
+        let change_count = state.get_volume(self.volume_id)?.group_rebuild_count;
+        (!state.is_majority_lost(group))
+            .then_some((group.epoch, guard!("R21.cached-record", change_count, else 0)))
     }
 
     fn predict_hot_blocks(self, requests: &[BlockRequest]) -> Vec<HistoryKey> {
@@ -122,7 +132,7 @@ impl Reader<'_> {
         self,
         requests: &[BlockRequest],
         keys: Vec<HistoryKey>,
-        group_epoch: Option<GroupEpoch>,
+        record_epoch: Option<RecordEpoch>,
     ) -> Result<(), QuorumError> {
         let queries: Vec<_> = (keys.iter())
             .map(|&(_, _, block_index)| BlockQuery {
@@ -132,9 +142,10 @@ impl Reader<'_> {
             })
             .collect();
         let _running_read = self.register_running_read(requests);
-        for (key, value) in keys.into_iter().zip(self.read_members(&queries).await?) {
+        let values = keys.into_iter().zip(self.read_members(&queries).await?);
+        for (key, (value, _)) in values.filter(|(_, (_, is_doubtful))| !is_doubtful) {
             let mut cache = self.context.read_cache.borrow_mut();
-            cache.replace_record(key, (value.key, value.record), group_epoch);
+            cache.replace_record(key, (value.key, value.record), record_epoch);
             cache.mark_hot(key);
         }
         Ok(())
@@ -144,12 +155,12 @@ impl Reader<'_> {
         self,
         block_index: BlockIndex,
         mask: PageMask,
-        group_epoch: Option<GroupEpoch>,
+        record_epoch: Option<RecordEpoch>,
     ) -> BlockRead {
         let history_key = (self.volume_id, self.target, block_index);
         let mut cache = self.context.read_cache.borrow_mut();
         let plan =
-            cache.plan_read(history_key, mask, group_epoch, |key| self.select_copy_node(key));
+            cache.plan_read(history_key, mask, record_epoch, |key| self.select_copy_node(key));
         let source = match plan.copy_node_id.zip(plan.expected_record) {
             _ if plan.pages.is_some() => PayloadSource::Memory,
             Some((node_id, (key, _))) if self.is_copy_node_usable(node_id, key) => {
@@ -164,19 +175,29 @@ impl Reader<'_> {
             || self.context.get_volume(self.volume_id).map_or(true, |volume| volume.is_flattened);
         let confirmed_record = plan.expected_record.filter(|(_, record)| {
             self.target != ReadTarget::Head
-                && group_epoch.is_some()
+                && record_epoch.is_some()
                 && self.context.leader_contact.has_recent_reply()
                 && !(record.kind == RecordKind::Absent && is_flattened())
         });
-        BlockRead { block_index, plan, confirmed_record, source }
+        BlockRead { block_index, plan, confirmed_record, source, is_doubtful: false }
     }
 
-    async fn read_members(self, queries: &[BlockQuery]) -> Result<Vec<BlockValue>, QuorumError> {
-        if queries.is_empty() {
-            return Ok(Vec::new());
+    /// Returns each block's value, and whether it is doubtful (R21).
+    async fn read_members(
+        self,
+        queries: &[BlockQuery],
+    ) -> Result<impl Iterator<Item = (BlockValue, bool)> + use<>, QuorumError> {
+        let (mut stripe, target) = (None, self.target);
+        if !queries.is_empty() {
+            stripe =
+                Some(self.context.cluster.read_blocks(self.volume_id, self.target, queries).await?);
         }
-        let cluster = &self.context.cluster;
-        Ok(cluster.read_blocks(self.volume_id, self.target, queries).await?.blocks)
+        Ok(stripe.into_iter().flat_map(move |StripeValue { volume, blocks }| {
+            blocks.into_iter().map(move |value| {
+                let is_doubtful = guard!("R21.read") && value.is_doubtful(&volume, target);
+                (value, is_doubtful)
+            })
+        }))
     }
 
     async fn read_copies(self, reads: &mut [BlockRead]) {
@@ -193,8 +214,11 @@ impl Reader<'_> {
     }
 
     /// Updates the counters and caches, and returns the result of a complete read.
-    fn finish_read(self, read: BlockRead, group_epoch: Option<GroupEpoch>) -> BlockData {
-        let BlockRead { block_index, plan, confirmed_record, source } = read;
+    fn finish_read(self, read: BlockRead, record_epoch: Option<RecordEpoch>) -> BlockData {
+        let BlockRead { block_index, plan, confirmed_record, source, is_doubtful } = read;
+        if is_doubtful {
+            return BlockData::Doubtful(self.volume_id);
+        }
         let located_record = confirmed_record.expect("a complete read has a record");
         if let Some(pages) = &plan.pages {
             self.count_payload(source, ((pages.mask() & plan.mask).len() * PAGE_BYTES) as u64);
@@ -206,7 +230,7 @@ impl Reader<'_> {
                 self.context.read_cache.borrow_mut().replace_record(
                     history_key,
                     located_record,
-                    group_epoch,
+                    record_epoch,
                 );
             }
         } else if let Some(pages) = &plan.pages {

@@ -18,7 +18,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use qblock_protocol::{BlockIndex, PageMask, Pages, VolumeId};
-use qblock_quorum::ReadTarget;
+use qblock_quorum::{QuorumError, ReadTarget};
 use smallvec::SmallVec;
 
 pub(crate) use self::cache::ReadCache;
@@ -28,6 +28,7 @@ pub use self::extents::Extent;
 pub(crate) use self::listing_limit::ListingLimit;
 pub use self::segments::Segment;
 pub(crate) use self::segments::concatenate_segments;
+use crate::block_range::get_block_offset;
 use crate::context::ClientContext;
 
 /// Reads the head or one snapshot of a volume.
@@ -44,6 +45,18 @@ impl<'a> Reader<'a> {
     pub fn new(context: &'a Rc<ClientContext>, volume_id: VolumeId, target: ReadTarget) -> Self {
         Self { context, volume_id, target, is_parent_expected: None }
     }
+
+    /// Returns the error of a request that needs the content of a doubtful block of `volume_id`.
+    #[cold]
+    pub fn create_loss_error(self, volume_id: VolumeId, block_index: BlockIndex) -> QuorumError {
+        match self.context.get_volume(volume_id) {
+            Ok(volume) => QuorumError::BlockLost {
+                volume_name: volume.name.clone(),
+                offset_bytes: get_block_offset(block_index),
+            },
+            Err(error) => error,
+        }
+    }
 }
 
 /// A block and the pages to read from it.
@@ -55,6 +68,8 @@ pub(crate) enum BlockData {
     Zeros,
     /// Includes all requested pages that are not zeros, and can include other pages.
     Payload(Pages),
+    /// The latest write may be lost (R21). The volume with that loss can be an ancestor.
+    Doubtful(VolumeId),
 }
 
 /// One value for each request, in order.

@@ -53,10 +53,13 @@ impl Reader<'_> {
         let stripes =
             try_join_stripes(stripe_requests, |requests| self.read_chain(requests)).await?;
         let mut segments = Vec::with_capacity(requests.len());
-        for ((_, range), data) in split_into_blocks(range).zip(stripes.iter().flatten()) {
+        for ((block_index, range), data) in split_into_blocks(range).zip(stripes.iter().flatten()) {
             match data {
                 BlockData::Absent | BlockData::Zeros => append_hole(&mut segments, range.len()),
                 BlockData::Payload(pages) => append_pages(&mut segments, pages, range),
+                BlockData::Doubtful(volume_id) => {
+                    return Err(self.create_loss_error(*volume_id, block_index));
+                }
             }
         }
         Ok(segments)

@@ -67,6 +67,16 @@ impl BlockEdit {
         self.is_zero = self.parts.iter().all(|part| part.data.is_none());
     }
 
+    /// Returns whether the edit writes each of the block's first `length_bytes`.
+    pub fn covers_prefix(&self, length_bytes: usize) -> bool {
+        let mut ranges = Vec::from_iter(self.parts.iter().map(|part| part.range.clone()));
+        ranges.sort_by_key(|range| range.start);
+        let extend = |end: usize, range: Range<usize>| {
+            if range.start <= end { end.max(range.end) } else { end }
+        };
+        ranges.into_iter().fold(0, extend) >= length_bytes
+    }
+
     /// Returns the nonzero pages in `selection` after the edit, with checksums for `key`.
     ///
     /// `selection` includes the changed pages. `previous` has the block's nonzero pages among those

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use qblock_protocol::message::block::{BlockQuery, Proposal};
 use qblock_protocol::{
     BLOCK_BYTES, BlockIndex, BlockKey, Content, LayerId, PageMask, Pages, Record, RecordKind,
-    VolumeEntry,
+    VolumeEntry, guard,
 };
 use qblock_quorum::{QuorumError, ReadTarget, WitnessPolicy};
 use smallvec::{SmallVec, smallvec};
@@ -108,13 +108,20 @@ impl VolumeState {
         let create_query =
             |&block_index| BlockQuery { block_index, pages: PageMask::EMPTY, cached_version: None };
         let queries: Vec<_> = block_indexes.iter().map(create_query).collect();
-        let read_target = |target| {
-            self.context.cluster.read_with_policy(
-                self.volume_id,
-                target,
-                &queries,
-                WitnessPolicy::Required,
-            )
+        let read_target = async |target| {
+            let (cluster, policy) = (&self.context.cluster, WitnessPolicy::Required);
+            let stripe = cluster.read_with_policy(self.volume_id, target, &queries, policy).await?;
+            // The copy would have a later version, and so hide the loss (R21).
+            let doubtful = stripe.blocks.iter().find(|value| {
+                guard!("R21.flatten")
+                    && value.record.kind == RecordKind::Absent
+                    && value.is_doubtful(&stripe.volume, target)
+            });
+            match doubtful.map(|value| value.key.block_index) {
+                Some(index) => Err(Reader::new(&self.context, self.volume_id, target)
+                    .create_loss_error(self.volume_id, index)),
+                None => Ok(stripe),
+            }
         };
         let stripes = try_join_all(iter_lowest_targets(entry).map(read_target)).await?;
         let is_inherited = |index: &usize| {

@@ -4,16 +4,17 @@ use std::rc::Rc;
 
 use qblock_protocol::message::block::{BlockQuery, Proposal};
 use qblock_protocol::{
-    BLOCKS_PER_STRIPE, BlockKey, Content, GroupEpoch, PageMask, Pages, Record, RecordKind, Version,
-    guard,
+    BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, Content, GroupEpoch, PageMask, Pages,
+    Record, RecordKind, Version, compute_device_bytes, guard,
 };
-use qblock_quorum::{BlockValue, QuorumError, ReadTarget, WitnessPolicy};
+use qblock_quorum::{BlockValue, QuorumError, ReadTarget, StripeValue, WitnessPolicy};
 use smallvec::SmallVec;
 
 use super::edit::BlockEdit;
 use super::version_cache::{Base, StripeEntry, StripeKey};
 use crate::VolumeError;
 use crate::attachment::Attachment;
+use crate::block_range::get_block_offset;
 use crate::join::try_join_stripes;
 use crate::read::{BlockData, Reader};
 use crate::volume_state::VolumeState;
@@ -101,6 +102,14 @@ impl VolumeState {
         if !requests.is_empty() {
             let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
             previous_blocks = Box::pin(reader.read_chain(&requests)).await?;
+            for (&(block_index, _), block) in requests.iter().zip(&previous_blocks) {
+                if let BlockData::Doubtful(volume_id) = *block
+                    && guard!("R21.partial-write")
+                    && !self.replaces_block(edits, block_index)?
+                {
+                    return Err(reader.create_loss_error(volume_id, block_index));
+                }
+            }
         }
 
         let mut previous_blocks = previous_blocks.into_iter();
@@ -112,6 +121,20 @@ impl VolumeState {
             plan.build_write(key, version, previous)
         });
         Ok(blocks.collect())
+    }
+
+    /// Returns whether `edits` write every byte of the block. The volume can end within it.
+    fn replaces_block(
+        &self,
+        edits: &[BlockEdit],
+        block_index: BlockIndex,
+    ) -> Result<bool, QuorumError> {
+        let device_bytes =
+            compute_device_bytes(self.context.get_volume(self.volume_id)?.size_bytes);
+        let length_bytes =
+            device_bytes.saturating_sub(get_block_offset(block_index)).min(BLOCK_BYTES as u64);
+        let edit = edits.iter().find(|edit| edit.block_index == block_index);
+        Ok(edit.is_some_and(|edit| edit.covers_prefix(length_bytes as usize)))
     }
 
     fn create_plans<'a>(
@@ -187,9 +210,13 @@ impl VolumeState {
         let cluster = &self.context.cluster;
         let policy = guard!("R20.base-needs-witnesses", WitnessPolicy::Required, else WitnessPolicy::IfResponsive);
         let read = cluster.read_with_policy(self.volume_id, ReadTarget::Head, &queries, policy);
-        for value in read.await?.blocks {
+        let StripeValue { volume, blocks } = read.await?;
+        for value in blocks {
+            let is_doubtful = guard!("R21.base") && value.is_doubtful(&volume, ReadTarget::Head);
             let BlockValue { key, ballot, record: Record { version, kind }, .. } = value;
             entry.bases[key.block_index.to_stripe_offset()] = Some(match kind {
+                // No patch builds on it, and zeros need a tombstone (R21).
+                _ if is_doubtful => Base::Inherited { layer_id: None },
                 RecordKind::Payload if key.layer_id == attachment.layer_id => {
                     Base::from_version(version, ballot == version.to_ballot())
                 }
@@ -238,6 +265,7 @@ impl BlockPlan<'_> {
         let (is_range_zero, previous) = match previous {
             None => (self.base == Some(Base::Zeros), Pages::default()),
             Some(BlockData::Absent | BlockData::Zeros) => (true, Pages::default()),
+            Some(BlockData::Doubtful(_)) => (!guard!("R21.tombstone"), Pages::default()),
             Some(BlockData::Payload(pages)) => {
                 (covered != PageMask::ALL && (pages.mask() & changed).is_empty(), pages)
             }

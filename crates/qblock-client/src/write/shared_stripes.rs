@@ -5,7 +5,7 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::{BlockIndex, MAX_WRITE_STRIPES, PageMask, RecordKind, STRIPE_BYTES};
-use qblock_quorum::{QuorumError, ReadTarget};
+use qblock_quorum::{QuorumError, ReadTarget, StripeValue};
 
 use super::exclusive_blocks::list_payload_keys;
 use super::row_forecast::RowForecast;
@@ -33,8 +33,8 @@ impl VolumeState {
         Ok(stripes)
     }
 
-    /// Returns the stored stripes of the block-aligned `range` that have a block of a snapshot or
-    /// parent. If one write cannot hold them all, returns none, and fails unless their rows are free.
+    /// Returns the stored stripes of the block-aligned `range` that have a doubtful block, or one of a
+    /// snapshot or parent. If one write cannot hold them all, returns none, and fails unless their rows are free.
     pub(super) async fn list_shared_stripes(
         &self,
         range: &Range<u64>,
@@ -70,11 +70,12 @@ impl VolumeState {
         let create_query = |&block_index| BlockQuery { block_index, pages, cached_version: None };
         let queries = Vec::from_iter(block_indexes.iter().map(create_query));
         let read = self.context.cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries);
-        let (values, entry) = (read.await?.blocks, self.context.get_volume(self.volume_id)?);
+        let StripeValue { volume: entry, blocks: values } = read.await?;
         let exclusive_keys = self.list_exclusive_keys(list_payload_keys(&values)).await?;
         let (mut shared_count, mut requests) = (0, Vec::new());
         for value in values {
             match value.record.kind {
+                _ if value.is_doubtful(&entry, ReadTarget::Head) => shared_count += 1,
                 RecordKind::Payload if !exclusive_keys.contains(&value.key) => {
                     shared_count += 1;
                 }
@@ -89,7 +90,8 @@ impl VolumeState {
         }
         let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
         let blocks = reader.read_chain(&requests).await?;
-        Ok(shared_count
-            + blocks.iter().filter(|block| matches!(block, BlockData::Payload(_))).count())
+        let needs_tombstone =
+            |block: &&BlockData| matches!(block, BlockData::Payload(_) | BlockData::Doubtful(_));
+        Ok(shared_count + blocks.iter().filter(needs_tombstone).count())
     }
 }

@@ -60,7 +60,7 @@ impl StateMachine {
         let results = results.collect();
         let rebuilt_groups = changed.iter().filter(|(_, group)| self.is_rebuild(sender, group));
         let rebuilt_ids: Vec<GroupId> = rebuilt_groups.map(|(&group_id, _)| group_id).collect();
-        if guard!("D5.rebuild-adds-loss") {
+        if guard!("R21.rebuild-adds-loss") {
             self.add_group_losses(rebuilt_ids.into_iter());
         }
         self.state.publish_groups(changed);

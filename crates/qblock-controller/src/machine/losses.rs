@@ -1,4 +1,4 @@
-//! Adding and accepting the losses of volumes (D5).
+//! Adding and accepting the losses of volumes (R21).
 //!
 //! No limit of the catalog applies here: without its loss, a block could not be recovered at all.
 
@@ -43,7 +43,7 @@ impl StateMachine {
     pub(super) fn end_finished_rebuilds(&mut self) {
         let state = self.state.cluster();
         self.rebuilding_group_ids.retain(|&group_id| {
-            !guard!("D5.second-loss")
+            !guard!("R21.second-loss")
                 || state.get_group(group_id).is_some_and(|group| state.is_majority_lost(group))
         });
     }
@@ -91,7 +91,7 @@ impl StateMachine {
             LossScope::Block { .. } => false,
         };
         ensure_argument!(
-            !(guard!("D5.accept-after-rebuild") && volume.losses.iter().any(is_unfinished)),
+            !(guard!("R21.accept-after-rebuild") && volume.losses.iter().any(is_unfinished)),
             "a group of volume {name:?} still has no majority; run `qblock group rebuild --yes` first"
         );
         if !std::mem::take(&mut volume.losses).is_empty() {
@@ -103,7 +103,7 @@ impl StateMachine {
     /// The caller must publish `volume` next. The new attach epoch separates the later writes from the
     /// doubtful ones, and makes every member that serves them pass the loss on to each reader.
     fn add_loss(&mut self, volume: &mut VolumeEntry, scope: LossScope) {
-        if guard!("D5.fence") {
+        if guard!("R21.fence") {
             self.raise_attach_epoch(volume);
         }
         volume.losses.push(Loss { scope, attach_epoch: volume.attach_epoch });

@@ -1,4 +1,4 @@
-//! Handlers for the losses of volumes (D5), and for the confirmations that precede them (W9).
+//! Handlers for the losses of volumes (R21), and for the confirmations that precede them (W9).
 
 use std::collections::BTreeSet;
 

@@ -13,7 +13,6 @@ mod earlier_copies;
 mod join;
 mod key_copy;
 mod outcome;
-mod purge_evidence;
 mod rebuild;
 mod source;
 

@@ -1,7 +1,8 @@
 //! The joining node's part in an operator's rebuild of a group that has lost its majority (R9).
 //!
 //! No set of survivors is known to hold every committed record, so the node takes the highest
-//! readable one that any remaining disk has, whichever incarnation wrote it.
+//! readable one that any remaining disk has, whichever incarnation wrote it. That is only a candidate:
+//! the volume's loss hides it until the operator accepts it (R21).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,8 +16,8 @@ use qblock_protocol::message::inspect::{
 };
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, GroupId, LayerId, NodeId, NodeMode, Pages, Record, RecordKind,
-    Version,
+    Ballot, BlockKey, BlockState, GroupId, NodeId, NodeMode, Pages, Record, RecordKind, Version,
+    guard,
 };
 use qblock_quorum::CallError;
 use qblock_store::{Reservation, SpaceClass};
@@ -25,7 +26,6 @@ use super::cached_copies::handle_list_cached_copies;
 use super::decision::get_undecided_group;
 use super::earlier_copies::{drop_entry, verify_local_copies};
 use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
-use super::purge_evidence::{CopyAge, PurgeEvidence};
 use crate::entries::MUTATIONS_PER_COMMIT;
 use crate::floor_votes::replace_floors;
 use crate::replica::Replica;
@@ -35,9 +35,10 @@ pub(super) async fn handle_collect_copies(
     replica: &Replica,
     request: CollectCopies,
 ) -> Result<(), String> {
-    let CollectCopies { update, change_id: (group_id, group_epoch) } = request;
+    let CollectCopies { update, change_id: (group_id, group_epoch), is_survivor_only } = request;
     replica.cluster.merge_state(update);
-    let result = collect_copies(replica, GroupHeader { group_id, group_epoch }).await;
+    let result =
+        collect_copies(replica, GroupHeader { group_id, group_epoch }, is_survivor_only).await;
     replica.log.wait_until_all_durable().await;
     result.map_err(|error| error.to_string())
 }
@@ -48,13 +49,17 @@ struct Source {
     node_id: NodeId,
     /// Otherwise the copy is surplus or cached.
     is_member: bool,
-    age: CopyAge,
+    is_survivor: bool,
     copy: CopyReport,
 }
 
-async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), JoinError> {
+async fn collect_copies(
+    replica: &Replica,
+    header: GroupHeader,
+    is_survivor_only: bool,
+) -> Result<(), JoinError> {
     let GroupHeader { group_id, group_epoch } = header;
-    // These entries fence the writers that have cached the versions of the lost disks.
+    // These entries have the losses. No request reaches a candidate without their attach epochs.
     let request = FetchLatestState { known_revision: replica.cluster.state().revision() };
     replica.cluster.merge_signed_state(replica.cluster.call_controller(&request).await??);
     let group = get_undecided_group(replica, (group_id, group_epoch))
@@ -64,12 +69,11 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     let mut survivors = Vec::from(group.members);
     survivors.retain(|&member| !replica.cluster.state().is_member_lost(member));
 
-    let has_survivor = !survivors.is_empty();
+    let needs_survivor = guard!("R21.survivor-only") && is_survivor_only && !survivors.is_empty();
     let mut nodes: Vec<_> = replica.cluster.state().iter_nodes().cloned().collect();
     // A survivor is the first source of a payload, because a restored disk can have other content.
     nodes.sort_by_key(|node| !survivors.contains(&node.to_member()));
     let mut sources = BTreeMap::<BlockKey, Vec<Source>>::new();
-    let mut evidence = PurgeEvidence::default();
     for node in nodes.iter().filter(|node| node.mode != NodeMode::Removed) {
         let node_id = node.node_id;
         let is_member = group.members.iter().any(|member| member.node_id == node_id);
@@ -77,23 +81,11 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
         let pages = list_copies(replica, node_id, group_id)
             .await
             .map_err(|source| JoinError::SourceUnavailable { name: node.name.clone(), source })?;
-        let (first_page, _) = &pages[0];
-        match (is_survivor, has_survivor) {
-            (true, _) => evidence.add_survivor(first_page),
-            (false, false) => evidence.add_purged_versions(first_page),
-            (false, true) => {}
-        }
         for (page, is_cached) in &pages {
-            let is_member = is_member && !is_cached;
-            let age = if is_member && has_survivor && !is_survivor {
-                CopyAge::from_lost_member(first_page)
-            } else if is_member || page.is_from_unfinished_join {
-                CopyAge::Current
-            } else {
-                CopyAge::Checked(first_page.checked_revision)
-            };
+            let (is_member, is_survivor) = (is_member && !is_cached, is_survivor && !is_cached);
             for &copy in &page.copies {
-                sources.entry(copy.key).or_default().push(Source { node_id, is_member, age, copy });
+                let source = Source { node_id, is_member, is_survivor, copy };
+                sources.entry(copy.key).or_default().push(source);
             }
         }
     }
@@ -101,24 +93,7 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     stream::iter(sources)
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, sources)| {
-            // A flatten writes the lowest layer, also below earlier tombstones.
-            let may_be_flattened = key.layer_id == LayerId::ZERO
-                && (replica.cluster.state().get_volume(key.volume_id))
-                    .is_some_and(|volume| volume.is_flattened || volume.parent.is_some());
-            let is_purged = |source: &Source| {
-                let version = source.copy.state.record.version;
-                evidence.is_purged(key.volume_id, version, may_be_flattened, source.age)
-            };
-            // The discard checks leave surplus tombstones, which are no evidence against a purge
-            // of a later record.
-            let purged_ballot =
-                sources.iter().filter(|it| is_purged(it)).map(|it| it.copy.state.ballot).max();
-            let is_superseded_tombstone = |Source { is_member, copy, .. }: &Source| {
-                !is_member
-                    && copy.state.record.kind != RecordKind::Payload
-                    && Some(copy.state.ballot) < purged_ballot
-            };
-            if sources.iter().all(|it| is_purged(it) || is_superseded_tombstone(it)) {
+            if needs_survivor && !sources.iter().any(|source| source.is_survivor) {
                 drop_entry(replica, header, key).await
             } else {
                 merge_copies(replica, header, key, &sources).await
@@ -127,11 +102,10 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
         .await?;
     check_epoch(replica, header)?;
     replace_floors(replica, group_id, BTreeMap::new());
-    replica.record_join_revision(group_id);
     Ok(())
 }
 
-/// Returns the pages of the node's entries, at least one, and then those of its cached copies, for
+/// Returns the pages of the node's entries, and then those of its cached copies, for
 /// which the flag is set.
 async fn list_copies(
     replica: &Replica,

@@ -1,7 +1,7 @@
 //! The records that a purge may drop (R10).
 
 use qblock_protocol::message::change::PurgeCandidate;
-use qblock_protocol::{BlockKey, BlockState, LayerId, RecordKind, VolumeEntry};
+use qblock_protocol::{BlockKey, BlockState, LayerId, RecordKind, VolumeEntry, guard};
 use qblock_store::EntryCounts;
 
 pub(super) fn count_records_without_payload(counts: EntryCounts) -> u32 {
@@ -22,6 +22,8 @@ pub(super) fn find_candidate(
     let hides_nothing = match record.kind {
         RecordKind::Payload => false,
         RecordKind::Absent => true,
+        // Without it, the block would be doubtful again (R21).
+        RecordKind::Tombstone if guard!("R21.purge") && volume.is_in_loss(key.block_index) => false,
         RecordKind::Tombstone => {
             (volume.parent.is_none() || is_parent_zero)
                 && (layers.iter().filter(|&&(layer_id, _)| layer_id < key.layer_id)).all(

@@ -1,21 +1,27 @@
 //! Finds the volumes whose records an urgent purge had to keep, and a later one may drop.
 
+use std::iter::successors;
+
 use qblock_protocol::VolumeId;
 
 use super::candidate::count_records_without_payload;
 use crate::replica::Replica;
 
-/// The swept layers of a volume, and whether it has a parent. A snapshot's deletion, a revert and a
-/// flatten each change that once its tombstones can hide less. `None` for a deleted volume.
-type LayerState = Option<(u32, bool)>;
+/// The swept layers of a volume, whether it has a parent, and the losses of it and its ancestors. A
+/// snapshot's deletion, a revert, a flatten and an acceptance of losses each change that once its
+/// tombstones can hide less. `None` for a deleted volume.
+type LayerState = Option<(u32, bool, usize)>;
 
 /// Each volume's records without payload at the start of a purge.
 #[derive(Default)]
 pub(super) struct KeptRecords(Vec<(VolumeId, LayerState, u32)>);
 
 fn get_layer_state(replica: &Replica, volume_id: VolumeId) -> LayerState {
-    let has_parent = replica.cluster.state().get_volume(volume_id)?.parent.is_some();
-    Some((replica.journal.get_swept_layer_count(volume_id), has_parent))
+    let state = replica.cluster.state();
+    let volume = state.get_volume(volume_id)?;
+    let chain = successors(Some(volume), |volume| state.get_volume(volume.parent?.volume_id));
+    let loss_count = chain.map(|volume| volume.losses.len()).sum();
+    Some((replica.journal.get_swept_layer_count(volume_id), volume.parent.is_some(), loss_count))
 }
 
 impl KeptRecords {

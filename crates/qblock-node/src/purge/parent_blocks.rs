@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::message::change::PurgeCandidate;
 use qblock_protocol::{
-    BLOCKS_PER_STRIPE, BlockKey, GroupEpoch, LayerId, PageMask, Parent, RecordKind, StripeIndex,
-    VolumeId, compute_group_id,
+    BLOCKS_PER_STRIPE, BlockKey, LayerId, PageMask, Parent, RecordKind, StripeIndex, VolumeId,
+    guard,
 };
 use qblock_quorum::{Cluster, ReadTarget};
 use tokio::time::timeout;
@@ -22,11 +22,12 @@ const MAX_CACHED_STRIPES: usize = 1 << 18;
 /// A stripe of a snapshot.
 type StripeKey = (VolumeId, LayerId, StripeIndex);
 
-/// Only a group rebuild changes a snapshot's content, so all purges and all clones share a result
-/// until one of the stripe's groups has a new epoch.
+/// Only a loss changes a snapshot's content (R21), so all purges and all clones share a result until
+/// the losses of the snapshot's volume or of an ancestor change.
 #[derive(Default)]
 pub(super) struct ParentBlocks {
-    /// `hash_group_epochs` before the read, and a mask in which a set bit is a block with a payload.
+    /// `hash_loss_counts` before the read, and a mask in which a set bit is a block that
+    /// has a payload or is doubtful.
     payload_masks: BTreeMap<StripeKey, (u64, u16)>,
 }
 
@@ -50,7 +51,7 @@ impl ParentBlocks {
             candidates.iter().filter_map(|candidate| find_stripe(candidate.key)).collect();
         unknown_stripes.retain(|stripe| {
             let is_unknown = (self.payload_masks.get(stripe))
-                .is_none_or(|&(epoch_hash, _)| epoch_hash != hash_group_epochs(cluster, *stripe));
+                .is_none_or(|&(count_hash, _)| count_hash != hash_loss_counts(cluster, *stripe));
             if is_unknown {
                 self.payload_masks.remove(stripe);
             }
@@ -60,7 +61,7 @@ impl ParentBlocks {
             .map(async |stripe| {
                 (
                     stripe,
-                    hash_group_epochs(cluster, stripe),
+                    hash_loss_counts(cluster, stripe),
                     read_payload_mask(cluster, stripe).await,
                 )
             })
@@ -68,10 +69,10 @@ impl ParentBlocks {
         let mut failure_count = 0;
         // Each failure can take a whole timeout.
         while failure_count < CONCURRENT_READ_COUNT
-            && let Some((stripe, epoch_hash, payload_mask)) = reads.next().await
+            && let Some((stripe, count_hash, payload_mask)) = reads.next().await
         {
             failure_count += usize::from(payload_mask.is_none());
-            self.payload_masks.extend(payload_mask.map(|mask| (stripe, (epoch_hash, mask))));
+            self.payload_masks.extend(payload_mask.map(|mask| (stripe, (count_hash, mask))));
         }
         candidates.retain(|&PurgeCandidate { key, .. }| {
             (find_stripe(key).and_then(|stripe| self.payload_masks.get(&stripe)))
@@ -88,14 +89,13 @@ fn list_ancestors(cluster: &Cluster, (volume_id, layer_id, _): StripeKey) -> Vec
     }))
 }
 
-/// Hashes the epochs of the groups that hold `stripe` in its snapshot and each ancestor.
-fn hash_group_epochs(cluster: &Cluster, stripe: StripeKey) -> u64 {
+/// Hashes the number of changes of the losses of the stripe's volume and each ancestor.
+fn hash_loss_counts(cluster: &Cluster, stripe: StripeKey) -> u64 {
     let state = cluster.state();
-    let epochs: Vec<Option<GroupEpoch>> = (list_ancestors(cluster, stripe).iter())
-        .map(|parent| compute_group_id(parent.volume_id, stripe.2, state.group_count()))
-        .map(|group_id| Some(state.get_group(group_id)?.epoch))
+    let counts: Vec<Option<u32>> = (list_ancestors(cluster, stripe).iter())
+        .map(|parent| Some(state.get_volume(parent.volume_id)?.group_rebuild_count))
         .collect();
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(epochs)
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(counts)
 }
 
 /// Reads the oldest ancestor first. Flattening copies blocks towards the clone before it lets their
@@ -111,10 +111,14 @@ async fn read_payload_mask(cluster: &Rc<Cluster>, stripe: StripeKey) -> Option<u
     }));
     let mut payload_mask = 0;
     for Parent { volume_id, layer_id } in chain.into_iter().rev() {
-        let read = cluster.read_blocks(volume_id, ReadTarget::Snapshot(layer_id), &queries);
+        let target = ReadTarget::Snapshot(layer_id);
+        let read = cluster.read_blocks(volume_id, target, &queries);
         let value = timeout(cluster.config().call_timeout, read).await.ok()?.ok()?;
         for (offset, block) in value.blocks.iter().enumerate() {
             match block.record.kind {
+                _ if guard!("R21.purge-in-clone") && block.is_doubtful(&value.volume, target) => {
+                    payload_mask |= 1 << offset;
+                }
                 RecordKind::Payload => payload_mask |= 1 << offset,
                 RecordKind::Tombstone => payload_mask &= !(1 << offset),
                 RecordKind::Absent => {}

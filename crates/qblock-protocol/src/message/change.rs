@@ -217,6 +217,8 @@ pub struct ChangeVotes {
 pub struct CollectCopies {
     pub update: StateUpdate,
     pub change_id: ChangeId,
+    /// If the group has an intact member, a key for which it has no entry gets none.
+    pub is_survivor_only: bool,
 }
 
 /// A tombstone or absent record that its holder could purge.

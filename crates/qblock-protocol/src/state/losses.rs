@@ -1,4 +1,4 @@
-//! The blocks of a volume whose latest version may be lost (D5).
+//! The blocks of a volume whose latest version may be lost (R21).
 
 use std::collections::BTreeMap;
 
@@ -124,11 +124,11 @@ impl VolumeEntry {
             loss.scope.contains(self.volume_id, key.block_index)
                 && match loss.scope {
                     LossScope::Groups { .. } => {
-                        is_earlier && (guard!("D5.absent-record") || !is_absent)
+                        is_earlier && (guard!("R21.absent-record") || !is_absent)
                     }
                     LossScope::Block { layer_id, .. } => {
                         // A flatten gives a later version to a lower layer.
-                        let is_below = guard!("D5.lower-layer", true, else is_earlier)
+                        let is_below = guard!("R21.lower-layer", true, else is_earlier)
                             && (is_absent || key.layer_id < layer_id);
                         self.is_in_chain(layer_id, top_layer_id)
                             && (is_below || (key.layer_id == layer_id && is_earlier))

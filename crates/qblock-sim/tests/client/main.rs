@@ -9,6 +9,7 @@ mod fencing;
 mod flatten;
 mod group_rebuild;
 mod layer_space;
+mod losses;
 mod model;
 mod names;
 mod open_volumes;

@@ -4,15 +4,18 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use qblock_client::ClientConfig;
 use qblock_protocol::message::block::{Accept, Commit};
+use qblock_protocol::message::control::{AddBlockLoss, VolumeCommand};
 use qblock_protocol::{BLOCK_BYTES, PAGES_PER_BLOCK};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use qblock_store::{DATA_FILE_NAME, SUPERBLOCK_AREA_BYTES};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    OBSERVATION_PERIOD, READER, Roles, VOLUME, WRITER, create_volume_and_assign_roles, list_states,
-    read_block, shorten_grace_period, wait_until_true,
+    GROUP_ID, OBSERVATION_PERIOD, READER, Roles, VOLUME, WRITER, create_volume_and_assign_roles,
+    list_states, read_block, shorten_grace_period, wait_until_true,
 };
 
 /// Two whole blocks, so that their frame has no copy of them.
@@ -152,11 +155,12 @@ fn gives_up_damaged_uncommitted_version_only_after_silent_member_has_answered() 
         cluster.start_process(&roles.leaving);
         wait_until_true(|| list_states(&cluster, &roles.first)[0].is_committed).await;
         assert_eq!(read_block(&cluster, READER, 0).await, previous_value);
+        assert_eq!(count_losses(&cluster), 0);
     });
 }
 
 #[test]
-fn gives_up_damaged_uncommitted_version_after_third_member_has_lost_its_disk() {
+fn adds_loss_for_damaged_uncommitted_version_after_third_member_has_lost_its_disk() {
     Cluster::run(create_options_with_lasting_credits(), async |cluster| {
         let (roles, previous_value) = leave_damaged_version(&cluster).await;
 
@@ -164,6 +168,72 @@ fn gives_up_damaged_uncommitted_version_after_third_member_has_lost_its_disk() {
         cluster.start_process(&roles.leaving);
 
         cluster.wait_until_healed().await;
+        let result = cluster.read(READER, VOLUME, 0..1).await;
+        assert!(format!("{result:?}").contains("BlockLost"), "result={result:?}");
+        assert_eq!((count_losses(&cluster), read_block(&cluster, READER, 2).await), (2, 0));
+        let admin = cluster.connect_admin();
+        admin.accept_losses(&admin.fetch_volume(VOLUME).await.unwrap(), true).await.unwrap();
         assert_eq!(read_block(&cluster, READER, 0).await, previous_value);
     });
+}
+
+#[test]
+fn keeps_damaged_uncommitted_version_while_no_leader_adds_its_loss() {
+    Cluster::run(create_options_with_lasting_credits(), async |cluster| {
+        let (roles, _) = leave_damaged_version(&cluster).await;
+        let rule_id =
+            cluster.network().add_rule(RuleAction::Drop, Message::is_request::<AddBlockLoss>);
+
+        cluster.wipe_disk(&roles.leaving);
+        cluster.start_process(&roles.leaving);
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert!(list_states(&cluster, &roles.first).iter().all(|state| !state.is_committed));
+        cluster.network().remove_rule(rule_id);
+        cluster.wait_until_healed().await;
+        assert_eq!(count_losses(&cluster), 2);
+    });
+}
+
+/// No node replaces the removed one, so the group keeps its epoch.
+#[test]
+fn fails_read_of_cached_snapshot_block_whose_version_was_given_up() {
+    let options = ClusterOptions { node_slot_counts: vec![200; 3], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        let [holder_name, lost_name, missing_name] = cluster.list_member_names(GROUP_ID);
+        let client = cluster.connect_client(
+            "rack-0",
+            ClientConfig { name: "client".into(), ..ClientConfig::default() },
+        );
+        let volume = client.open_volume(VOLUME).await.unwrap();
+        cluster.wait_until_healed().await;
+        cluster.kill_process(&missing_name);
+        let network = cluster.network();
+        network.add_rule(RuleAction::Drop, Message::is_request::<Commit>);
+        network.add_partition(&[&holder_name], &[&lost_name]);
+        let data = Bytes::from(vec![1; 2 * BLOCK_BYTES]);
+        volume.write(0, data.clone()).await.unwrap();
+        damage_last_blocks(&cluster, &holder_name);
+        let command = VolumeCommand::CreateSnapshot { snapshot_name: "image".into() };
+        cluster.administer_volume(VOLUME, command).await.unwrap();
+        let snapshot = client.open_volume("disk@image").await.unwrap();
+        for _ in 0..20 {
+            assert_eq!(snapshot.read_bytes(0, BLOCK_BYTES).await.unwrap(), data[..BLOCK_BYTES]);
+        }
+
+        cluster.kill_process(&lost_name);
+        cluster.remove_node(&lost_name).await.unwrap();
+        network.remove_faults();
+        cluster.start_process(&missing_name);
+        wait_until_true(|| count_losses(&cluster) == 2).await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        let result = snapshot.read_bytes(0, BLOCK_BYTES).await.map(drop);
+        assert!(format!("{result:?}").contains("BlockLost"), "result={result:?}");
+    });
+}
+
+fn count_losses(cluster: &Cluster) -> usize {
+    cluster.borrow_state().iter_volumes().map(|volume| volume.losses.len()).sum()
 }

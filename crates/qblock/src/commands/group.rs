@@ -2,29 +2,36 @@
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use qblock_client::admin::RebuildReport;
+use qblock_client::admin::{RebuildOptions, RebuildReport};
 use qblock_protocol::STRIPE_BYTES;
 
 use super::GlobalOptions;
-use crate::output::{format_fields, format_list, start_spinner};
+use crate::output::{format_fields, format_list, print_line, start_spinner};
 use crate::units::format_size;
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Rebuild the placement groups in which two or three nodes were removed or lost their disks
     ///
-    /// Blocks whose latest write reached only those nodes return to an earlier content. The command
-    /// first reports what may be lost; --json lists each affected MiB of each volume.
+    /// Every block of those groups then gives EIO until it is overwritten or `qblock loss accept` runs.
+    /// The command first reports what may be lost; --json lists each affected MiB of each volume.
     Rebuild {
-        /// Accept the possible loss. Without it, nothing is changed
+        /// Rebuild the groups. Without it, nothing is changed
         #[arg(long)]
         yes: bool,
+        /// In a group with an intact member, ignore other nodes' copies of the blocks that it lacks.
+        /// Discarded blocks then stay discarded, and first writes that it missed are lost
+        #[arg(long)]
+        survivor_only: bool,
+        /// Declare that the gateways and other clients that do not reply have stopped
+        #[arg(long)]
+        force: bool,
     },
 }
 
 impl Command {
     pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
-        let Self::Rebuild { yes } = self;
+        let Self::Rebuild { yes, survivor_only, force } = self;
         let admin = options.connect_admin()?;
         let report = admin.find_lost_groups().await?;
         // Printed first, because a repetition after a failure no longer sees the rebuilt groups.
@@ -34,9 +41,21 @@ impl Command {
             "nothing was changed; pass --yes to rebuild these groups from the copies that are left"
         );
         let spinner = start_spinner("Rebuilding groups");
-        let result = admin.rebuild_groups(&report).await;
+        let result = admin
+            .rebuild_groups(
+                &report,
+                RebuildOptions { is_survivor_only: survivor_only, is_forced: force },
+            )
+            .await;
         spinner.finish_and_clear();
-        Ok(result?)
+        result?;
+        if !report.volumes.is_empty() && !options.output.json {
+            print_line(
+                "Rebuilt the groups. Their blocks give EIO until they are overwritten; see `qblock \
+                 loss list` and `qblock loss accept`.",
+            )?;
+        }
+        Ok(())
     }
 }
 

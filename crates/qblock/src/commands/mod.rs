@@ -10,6 +10,7 @@ mod credentials;
 mod fsck;
 mod gateway;
 mod group;
+mod loss;
 mod maintenance;
 mod maintenance_links;
 mod monitor;
@@ -77,6 +78,9 @@ enum Command {
     /// Rebuild placement groups that have lost their majority
     #[command(subcommand)]
     Group(group::Command),
+    /// List and accept the blocks whose latest write may be lost
+    #[command(subcommand)]
+    Loss(loss::Command),
     /// Run, list, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
@@ -122,6 +126,7 @@ impl Command {
             Self::Fsck => fsck::check_cluster(options).await,
             Self::Block(command) => command.run(options).await,
             Self::Group(command) => command.run(options).await,
+            Self::Loss(command) => command.run(options).await,
             Self::Node(command) => command.run(options).await,
             Self::Gateway(command) => command.run(options).await,
             Self::Controller(command) => command.run(options).await,

@@ -20,6 +20,7 @@ mod labels;
 #[cfg(feature = "synthetic")]
 mod large_node;
 mod lifecycle;
+mod losses;
 mod monitoring;
 mod node_failures;
 mod qemu_guest;

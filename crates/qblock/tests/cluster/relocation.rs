@@ -260,6 +260,7 @@ fn rebuilds_groups_that_lost_two_members_only_on_explicit_command() {
     let report = cluster.run_json("group rebuild --yes");
 
     assert_eq!(report["volumes"].as_array().unwrap().last().unwrap()["name"], "disk");
+    cluster.run("loss accept disk --yes");
     volume.assert_content();
     volume.overwrite(0);
     cluster.wait_until_replicated();

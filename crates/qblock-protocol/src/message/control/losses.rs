@@ -1,4 +1,4 @@
-//! Requests that concern the losses of volumes (D5).
+//! Requests that concern the losses of volumes (R21).
 
 use serde::{Deserialize, Serialize};
 
