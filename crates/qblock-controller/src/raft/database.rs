@@ -23,7 +23,9 @@ use crate::DecodeError;
 const FILE_NAME: &str = "raft.redb";
 /// The latest database that was damaged or rolled back. Nothing reads it.
 const DISCARDED_FILE_NAME: &str = "raft.redb.discarded";
-/// The file is read only once, when it is opened.
+/// A new database until it is complete.
+const REPLACEMENT_FILE_NAME: &str = "raft.redb.new";
+/// The file is read only when it is opened or verified.
 const CACHE_BYTES: usize = 4 << 20;
 const RESERVE_BYTES: u64 = 16 << 20;
 
@@ -84,7 +86,7 @@ pub(super) enum Mutation {
 }
 
 /// Everything in the database except the metadata.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct Contents {
     pub entries: BTreeMap<u64, Bytes>,
     pub snapshot: Option<Bytes>,
@@ -133,9 +135,49 @@ impl Drop for SpaceReserve {
 impl Database {
     /// Opens or creates the database, and verifies the checksums of all its pages.
     pub fn open(directory: &Path) -> Result<Self, DatabaseError> {
+        Ok(Self::open_file(directory, FILE_NAME)?)
+    }
+
+    /// Atomically replaces the database of `directory` by one with `metadata` and `contents`.
+    pub fn replace(
+        directory: &Path,
+        metadata: &[u8],
+        contents: Contents,
+    ) -> Result<Self, redb::Error> {
+        let path = directory.join(REPLACEMENT_FILE_NAME);
+        // An interrupted replacement has left its file.
+        File::create(&path).and_then(|_| fs::remove_file(&path))?;
+        let database = Self::open_file(directory, REPLACEMENT_FILE_NAME)?;
+        let entries = contents.entries.into_iter();
+        let mutations = (entries.map(|(index, bytes)| Mutation::InsertEntry(index, bytes)))
+            .chain(contents.snapshot.map(Mutation::ReplaceSnapshot));
+        database.write_batch(metadata, mutations.collect())?;
+        fs::rename(path, directory.join(FILE_NAME))?;
+        File::open(directory)?.sync_all()?;
+        Ok(database)
+    }
+
+    /// Fails unless the disk has intact pages with exactly `metadata` and `contents`.
+    pub fn verify_contents(
+        &mut self,
+        metadata: &[u8],
+        contents: &Contents,
+    ) -> Result<(), redb::Error> {
+        fadvise(&self.reserve.0, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
+        let is_intact = self.tables.check_integrity()?;
+        self.reserve.allocate_blocks();
+        let (stored_metadata, stored_contents) = self.read_all()?;
+        if is_intact && stored_metadata.as_deref() == Some(metadata) && stored_contents == *contents
+        {
+            return Ok(());
+        }
+        Err(redb::Error::Corrupted("the file differs from the copy in memory".into()))
+    }
+
+    fn open_file(directory: &Path, file_name: &str) -> Result<Self, redb::Error> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let reserve = SpaceReserve(options.open(directory.join(FILE_NAME))?);
+        let reserve = SpaceReserve(options.open(directory.join(file_name))?);
         File::open(directory)?.sync_all()?;
         // After a failed sync Linux keeps the unwritten pages in its cache and marks them clean.
         // The integrity check must read what the disk holds.
@@ -143,7 +185,7 @@ impl Database {
         fadvise(&reserve.0, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
         let mut builder = redb::Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let tables = builder.create(directory.join(FILE_NAME)).map_err(redb::Error::from)?;
+        let tables = builder.create(directory.join(file_name))?;
         Ok(Self { tables, reserve })
     }
 

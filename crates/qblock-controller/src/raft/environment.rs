@@ -26,7 +26,7 @@ pub(super) trait Environment {
 
 impl Environment for ControllerConfig {
     fn open_state_store(&self) -> Result<StateStore, DatabaseError> {
-        Storage::open(&self.data_directory).and_then(StateStore::new)
+        Storage::open(&self.data_directory, self.runtime_path.as_deref()).and_then(StateStore::new)
     }
 
     fn has_read_error(&self) -> bool {
@@ -41,9 +41,6 @@ impl Environment for ControllerConfig {
         Ok(ServiceConfig {
             read_unix_time: Some(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
             node_addresses: self.node_addresses.clone(),
-            witness_table: Some(qblock_quorum::WitnessTable::open(
-                self.data_directory.join("witness-table"),
-            )?),
             ..ServiceConfig::new(self.expected_node_count, self.group_count)
         })
     }

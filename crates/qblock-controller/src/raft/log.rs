@@ -121,7 +121,7 @@ impl ReplicatedLog for RaftLog {
     }
 
     fn record_confirmation(&self, term: u64) {
-        self.peers.confirmed_term.set(Some(term));
+        self.peers.storage.set_confirmed_term(term);
     }
 
     fn is_majority_confirmed(&self) -> bool {

@@ -18,6 +18,7 @@ use super::database::{Contents, DatabaseError, Mutation};
 use super::environment::Environment;
 use super::log::RaftLog;
 use super::runtime::set_thread_seed;
+use super::runtime_position::RuntimePosition;
 use super::state_store::StateStore;
 use super::storage::{Backend, Storage};
 use super::{ControllerConfig, TypeConfig, run_in_environment};
@@ -79,6 +80,7 @@ impl MemoryRaft {
             name: controllers[index].name.clone(),
             advertised_address: controllers[index].address.clone(),
             data_directory: PathBuf::new(),
+            runtime_path: None,
             initial_controllers: (controllers.iter())
                 .map(|controller| (controller.name.clone(), controller.address.clone()))
                 .collect(),
@@ -166,7 +168,12 @@ impl Environment for MemoryEnvironment {
         *metadata = Some(crate::encoding::encode_value(&boot_metadata).into());
         let contents =
             Contents { entries: contents.entries.clone(), snapshot: contents.snapshot.clone() };
-        let storage = Storage::new(Box::new(self.clone()), boot_metadata, contents);
+        let storage = Storage::new(
+            Box::new(self.clone()),
+            RuntimePosition::default(),
+            boot_metadata,
+            contents,
+        );
         let shared = self.shared.clone();
         let observer = move |log_id, state: &ClusterState| shared.observe_entry(log_id, state);
         Ok(StateStore::new(storage)?.with_observer(Rc::new(observer)))

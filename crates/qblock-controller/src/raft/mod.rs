@@ -4,6 +4,7 @@
 //! damaged or rolled back therefore returns as a new learner, and its old identity never votes.
 
 mod database;
+mod database_file;
 mod duplicate;
 mod environment;
 mod history;
@@ -15,6 +16,7 @@ mod network;
 mod outage;
 mod peers;
 mod runtime;
+mod runtime_position;
 mod state_store;
 mod storage;
 #[cfg(test)]
@@ -25,6 +27,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 use std::{fmt, io};
 
 use openraft::errors::Fatal;
@@ -59,6 +62,8 @@ type RaftId = u64;
 
 /// Consecutive failures to read the database after which it counts as lost.
 const MAX_READ_FAILURE_COUNT: u32 = 6;
+/// The database is small, so it is verified more often than a node's blocks.
+const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_hours(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct ControllerAddress {
@@ -79,6 +84,8 @@ pub struct ControllerConfig {
     pub name: String,
     pub advertised_address: String,
     pub data_directory: PathBuf,
+    /// A file on tmpfs, through which a restart without a reboot needs no confirmation by the nodes.
+    pub runtime_path: Option<PathBuf>,
     /// Names and addresses. If all these controllers are empty, they form a new group; otherwise
     /// an empty controller joins their group, whether or not it is listed.
     pub initial_controllers: Vec<(String, String)>,
@@ -189,7 +196,11 @@ async fn run_until_rollback(
     })?;
     let service_config =
         ServiceConfig { new_history_id: HistoryId::new(generate_random()), ..service_config };
-    let service = Service::new(service_config, log, network.clone());
+    let service = Service::new(service_config, log.clone(), network.clone());
+    let get_verification_interval = || {
+        let scrub_interval = log.state_store.borrow_machine().cluster().settings().scrub_interval;
+        scrub_interval.min(MAX_VERIFICATION_INTERVAL)
+    };
     let wait = raft.wait(None);
     let (mut is_superseded, mut space_error) = (false, None);
     select! {
@@ -204,7 +215,7 @@ async fn run_until_rollback(
             }
             _ => is_superseded = true,
         },
-        never = storage.run_disk_probes() => match never {},
+        never = storage.run_disk_probes(get_verification_interval) => match never {},
     }
     if let Some(error) = space_error {
         raft.try_shutdown().await.ok();

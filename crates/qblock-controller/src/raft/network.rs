@@ -68,10 +68,10 @@ pub(super) fn add_raft_routes(
 ) -> Router<ServerConnection> {
     let follower = peers.clone();
     router = add_route(router, raft, peers, async move |raft, report, body: AppendRequest| {
-        let term = Some(body.vote.leader_id().term);
+        let term = body.vote.leader_id().term;
         let result = raft.append_entries(body).await.ok()?;
-        if result.is_ok() && report.confirmed_term == term {
-            follower.confirmed_term.set(term);
+        if result.is_ok() && report.confirmed_term == Some(term) {
+            follower.storage.set_confirmed_term(term);
         }
         Some(result.map_err(Into::into))
     });

@@ -1,6 +1,6 @@
 //! Connections to the other controllers, and the rollback check on every message between them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,7 +30,7 @@ pub(super) struct DiskReport {
     history: DiskHistory,
     witnesses: BTreeMap<RaftId, LogPosition>,
     is_hung: bool,
-    /// See [`Peers::confirmed_term`].
+    /// See [`Storage::get_confirmed_term`].
     pub confirmed_term: Option<u64>,
 }
 
@@ -42,8 +42,6 @@ pub(super) struct Peers {
     addresses: RefCell<BTreeMap<RaftId, String>>,
     /// The other controllers whose latest report shows a hung disk.
     hung_ids: RefCell<BTreeSet<RaftId>>,
-    /// The latest term in which this process led or followed with a state known to be current.
-    pub confirmed_term: Cell<Option<u64>>,
     /// The other controllers whose latest report has a `confirmed_term`.
     confirmed_ids: RefCell<BTreeSet<RaftId>>,
     /// Set once this disk has been compared with every reachable controller's witness.
@@ -60,7 +58,6 @@ impl Peers {
             connections: RefCell::default(),
             addresses,
             hung_ids: RefCell::default(),
-            confirmed_term: Cell::default(),
             confirmed_ids: RefCell::default(),
             compared: SetOnce::new(),
             rolled_back: SetOnce::new(),
@@ -92,7 +89,7 @@ impl Peers {
             history: self.storage.get_durable_history(),
             witnesses,
             is_hung: self.storage.is_disk_hung(),
-            confirmed_term: self.confirmed_term.get(),
+            confirmed_term: self.storage.get_confirmed_term(),
         }
     }
 
@@ -132,10 +129,10 @@ impl Peers {
         self.hung_ids.borrow().contains(&raft_id)
     }
 
-    /// Returns whether the process of `raft_id` has run since its state was known to be current.
+    /// Returns whether the state of `raft_id` was known to be current, and was not rolled back since.
     pub fn is_confirmed(&self, raft_id: RaftId) -> bool {
         if raft_id == self.raft_id() {
-            return self.confirmed_term.get().is_some();
+            return self.storage.get_confirmed_term().is_some();
         }
         self.confirmed_ids.borrow().contains(&raft_id)
     }

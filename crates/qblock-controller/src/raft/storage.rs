@@ -14,12 +14,14 @@ use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use qblock_protocol::message::session::LogPosition;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, oneshot};
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::database::{Contents, Database, DatabaseError, Mutation};
+use super::database_file::DatabaseFile;
 use super::history::DiskHistory;
 use super::runtime::generate_random;
+use super::runtime_position::RuntimePosition;
 use super::{RaftId, TypeConfig};
 use crate::encoding::{decode_value, encode_value};
 
@@ -51,28 +53,20 @@ pub(super) trait Backend {
         metadata: Vec<u8>,
         mutations: Vec<Mutation>,
     ) -> LocalBoxFuture<'_, io::Result<()>>;
-}
 
-impl Backend for Arc<Database> {
-    fn write_batch(
+    /// Compares the medium with what its transactions have written, and rewrites it if it differs.
+    fn verify_contents(
         &self,
-        metadata: Vec<u8>,
-        mutations: Vec<Mutation>,
+        _metadata: Vec<u8>,
+        _: Contents,
     ) -> LocalBoxFuture<'_, io::Result<()>> {
-        let database = self.clone();
-        let transaction =
-            spawn_blocking(move || Database::write_batch(&database, &metadata, mutations));
-        Box::pin(async {
-            transaction.await?.map_err(|error| match error {
-                redb::Error::Io(error) => error,
-                error => io::Error::other(error),
-            })
-        })
+        Box::pin(async { Ok(()) })
     }
 }
 
 pub(super) struct Storage {
     backend: Box<dyn Backend>,
+    runtime_position: RuntimePosition,
     metadata: RefCell<Metadata>,
     durable_metadata: RefCell<Metadata>,
     contents: RefCell<Contents>,
@@ -87,18 +81,23 @@ struct WriteQueue {
     mutations: Vec<Mutation>,
     callbacks: Vec<Callback>,
     is_writer_running: bool,
+    /// Whether a verification follows the next transaction.
+    is_verification_due: bool,
     /// After a failed transaction the file has a gap, so no later write may succeed.
     failure: Option<Arc<io::Error>>,
 }
 
 impl Storage {
     /// Opens the database and durably starts a new boot.
-    pub fn open(directory: &Path) -> Result<Rc<Self>, DatabaseError> {
+    pub fn open(directory: &Path, runtime_path: Option<&Path>) -> Result<Rc<Self>, DatabaseError> {
         let database = Database::open(directory)?;
         let (metadata, contents) = database.read_all()?;
         let metadata = Self::start_boot(metadata.as_deref(), &contents)?;
         database.write_batch(&encode_value(&metadata), Vec::new())?;
-        Ok(Self::new(Box::new(Arc::new(database)), metadata, contents))
+        let runtime_position = runtime_path.map(|path| RuntimePosition::open(path, &metadata));
+        let runtime_position = runtime_position.transpose().map_err(DatabaseError::Io)?;
+        let backend = Box::new(DatabaseFile::new(directory, database));
+        Ok(Self::new(backend, runtime_position.unwrap_or_default(), metadata, contents))
     }
 
     /// Verifies what a database holds, and returns the metadata of the next boot.
@@ -119,9 +118,15 @@ impl Storage {
     }
 
     /// `metadata` and `contents` must be durable in `backend`.
-    pub fn new(backend: Box<dyn Backend>, metadata: Metadata, contents: Contents) -> Rc<Self> {
+    pub fn new(
+        backend: Box<dyn Backend>,
+        runtime_position: RuntimePosition,
+        metadata: Metadata,
+        contents: Contents,
+    ) -> Rc<Self> {
         Rc::new(Self {
             backend,
+            runtime_position,
             durable_metadata: RefCell::new(metadata.clone()),
             metadata: RefCell::new(metadata),
             contents: RefCell::new(contents),
@@ -146,6 +151,16 @@ impl Storage {
 
     pub fn get_durable_history(&self) -> DiskHistory {
         self.durable_metadata.borrow().history.clone()
+    }
+
+    /// Returns the latest term in which this controller led or followed with a state known to be
+    /// current. A restart keeps it unless the machine has rebooted or the disk was rolled back.
+    pub fn get_confirmed_term(&self) -> Option<u64> {
+        self.runtime_position.get_confirmed_term()
+    }
+
+    pub fn set_confirmed_term(&self, term: u64) {
+        self.runtime_position.set_confirmed_term(term, &self.durable_metadata.borrow());
     }
 
     /// Applies `mutations` in memory at once, and calls `callback` when they, all earlier ones and
@@ -185,10 +200,19 @@ impl Storage {
         self.transaction_start_time.get().is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
     }
 
-    /// Rewrites the metadata periodically, so that an idle controller notices a hung disk too.
-    pub async fn run_disk_probes(self: &Rc<Self>) -> Infallible {
+    /// Rewrites the metadata periodically, so that an idle controller notices a hung disk too. Verifies
+    /// the database once per `get_verification_interval`, so that damage cannot reach a majority unnoticed.
+    pub async fn run_disk_probes(
+        self: &Rc<Self>,
+        get_verification_interval: impl Fn() -> Duration,
+    ) -> Infallible {
+        let mut verification_time = Instant::now();
         loop {
             sleep(PROBE_INTERVAL).await;
+            if verification_time.elapsed() >= get_verification_interval() {
+                verification_time = Instant::now();
+                self.queue.borrow_mut().is_verification_due = true;
+            }
             if !self.queue.borrow().is_writer_running {
                 self.enqueue_write(Vec::new(), Box::new(drop));
             }
@@ -224,9 +248,15 @@ impl Storage {
     async fn write_queued_mutations(&self) -> io::Result<()> {
         let mutations = mem::take(&mut self.queue.borrow_mut().mutations);
         let metadata = self.metadata.borrow().clone();
+        let is_verified = mem::take(&mut self.queue.borrow_mut().is_verification_due);
+        let contents = is_verified.then(|| self.contents.borrow().clone());
         self.transaction_start_time.set(Some(Instant::now()));
         // A failed transaction leaves it set, because no later one succeeds.
         self.backend.write_batch(encode_value(&metadata), mutations).await?;
+        if let Some(contents) = contents {
+            self.backend.verify_contents(encode_value(&metadata), contents).await?;
+        }
+        self.runtime_position.write_record(&metadata)?;
         self.transaction_start_time.set(None);
         self.durable_metadata.replace(metadata);
         Ok(())

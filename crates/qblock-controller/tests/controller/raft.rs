@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use qblock_controller::{
     ControllerConfig, ControllerError, RebuildOptions, rebuild_controllers, run_controller,
 };
 use qblock_protocol::message::control::{
-    ControlError, ControllerInfo, ListControllers, RemoveController,
+    AdminCommand, ControlError, ControllerInfo, ListControllers, RemoveController, Setting,
 };
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{Method, Revision, Role};
@@ -20,7 +21,8 @@ use tokio::task::{JoinSet, LocalSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{
-    CONTROLLER_NAMES, GROUP_COUNT, TestAdmin, TestNode, describe_node, run_test, wait_until,
+    CONTROLLER_NAMES, GROUP_COUNT, TestAdmin, TestNode, build_creation, describe_node, run_test,
+    wait_until,
 };
 
 struct RaftCluster {
@@ -74,6 +76,7 @@ impl RaftCluster {
             name: name.into(),
             advertised_address: address.into(),
             data_directory: self.directory.path().join(address),
+            runtime_path: Some(self.get_runtime_path(address)),
             initial_controllers: CONTROLLER_NAMES.map(|name| (name.into(), name.into())).into(),
             expected_node_count: 3,
             group_count: GROUP_COUNT.get(),
@@ -95,6 +98,39 @@ impl RaftCluster {
 
     fn get_database_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name).join("raft.redb")
+    }
+
+    fn get_runtime_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(format!("{name}.runtime"))
+    }
+
+    /// Stops all controllers, calls `change_files` with each name, and starts them again.
+    async fn restart_controllers(&mut self, mut change_files: impl FnMut(&Self, &str)) {
+        for name in CONTROLLER_NAMES {
+            self.stop_controller(name).await;
+        }
+        for name in CONTROLLER_NAMES {
+            change_files(self, name);
+            self.start_controller(name);
+        }
+    }
+
+    /// Waits until every controller has applied a command that a confirmed leader has committed.
+    async fn wait_for_followers(&self, volume_name: &str) {
+        self.admin.create_volume(volume_name).await;
+        for name in CONTROLLER_NAMES {
+            wait_until("the controller has the volume", async || {
+                let request = FetchState { known_revision: Revision::ZERO };
+                let update = self.call_controller(name, &request).await.map(|it| it.decode());
+                update.is_some_and(|it| it.volumes.iter().any(|volume| volume.name == volume_name))
+            })
+            .await;
+        }
+    }
+
+    async fn assert_nodes_are_awaited(&self) {
+        let result = self.admin.run_command(build_creation("refused", false)).await;
+        assert!(matches!(result, Err(ControlError::NotReady { .. })), "result={result:?}");
     }
 
     async fn list_controllers(&self) -> Vec<ControllerInfo> {
@@ -423,6 +459,88 @@ async fn discards_command_that_leader_receives_without_majority() {
 
         cluster.admin.create_volume("second").await;
         assert!(cluster.admin.fetch_state().await.find_volume("late").is_none());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn awaits_silent_group_after_reboot_of_all_controllers_but_not_after_restart() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        cluster.wait_for_followers("second").await;
+        for node in &mut cluster.nodes[..2] {
+            node.stop_tasks().await;
+        }
+
+        cluster.restart_controllers(|_, _| {}).await;
+        cluster.admin.create_volume("third").await;
+
+        let reboot = |cluster: &RaftCluster, name: &str| {
+            fs::remove_file(cluster.get_runtime_path(name)).unwrap();
+        };
+        cluster.restart_controllers(reboot).await;
+        cluster.assert_nodes_are_awaited().await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn awaits_silent_nodes_after_rollback_of_all_controllers_without_reboot() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        let mut images = BTreeMap::new();
+        let save_image = |cluster: &RaftCluster, name: &str| {
+            images.insert(name.to_owned(), fs::read(cluster.get_database_path(name)).unwrap());
+        };
+        cluster.restart_controllers(save_image).await;
+        cluster.wait_for_followers("second").await;
+        for node in &mut cluster.nodes {
+            node.stop_tasks().await;
+        }
+
+        let restore_image = |cluster: &RaftCluster, name: &str| {
+            fs::write(cluster.get_database_path(name), &images[name]).unwrap();
+        };
+        cluster.restart_controllers(restore_image).await;
+
+        cluster.assert_nodes_are_awaited().await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn rewrites_databases_that_are_damaged_while_all_controllers_run() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        cluster.wait_for_followers("damaged-name").await;
+        let list_ids = async |cluster: &RaftCluster| {
+            Vec::from_iter(cluster.list_controllers().await.iter().map(|it| it.raft_id))
+        };
+        let raft_ids = list_ids(&cluster).await;
+        let paths = CONTROLLER_NAMES.map(|name| cluster.get_database_path(name));
+        let inodes = paths.each_ref().map(|path| fs::metadata(path).unwrap().ino());
+        for path in &paths {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            let bytes = fs::read(path).unwrap();
+            let windows = bytes.windows(12).enumerate();
+            for (offset, _) in windows.filter(|(_, window)| window == b"damaged-name") {
+                file.write_all_at(b"D", offset as u64).unwrap();
+            }
+        }
+
+        let setting = Setting::ScrubInterval(Duration::from_secs(1));
+        cluster.admin.run_command(AdminCommand::ChangeSetting(setting)).await.unwrap();
+
+        wait_until("the files are intact", async || {
+            paths.iter().zip(inodes).all(|(path, inode)| {
+                fs::metadata(path).unwrap().ino() != inode
+                    || fs::read(path).unwrap().windows(12).any(|window| window == b"damaged-name")
+            })
+        })
+        .await;
+        cluster.restart_controllers(|_, _| {}).await;
+        assert_eq!(list_ids(&cluster).await, raft_ids);
+        cluster.admin.fetch_volume("damaged-name").await;
     })
     .await;
 }

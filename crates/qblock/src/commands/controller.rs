@@ -111,6 +111,7 @@ async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) 
         name: name.into(),
         advertised_address,
         data_directory: data,
+        runtime_path: None,
         initial_controllers: description.controllers.clone().into_iter().collect(),
         expected_node_count: description.initial_node_count as usize,
         group_count: description.group_count,
