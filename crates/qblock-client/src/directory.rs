@@ -184,8 +184,7 @@ impl ClusterDirectory {
     ///
     /// The view keeps the recorded node addresses current if the directory is writable.
     pub fn connect(&self, rack: Option<String>) -> Result<Rc<Cluster>, DirectoryError> {
-        let config =
-            ClusterConfig { rack, persists_witnesses: true, ..self.create_cluster_config() };
+        let config = ClusterConfig { rack, ..self.create_cluster_config() };
         let cluster = Cluster::new(self.open_network()?, config, rand::random());
         let (directory, weak_cluster) = (self.clone(), Rc::downgrade(&cluster));
         cluster.add_state_observer(move |update| {

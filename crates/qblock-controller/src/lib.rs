@@ -18,7 +18,6 @@ mod recovery;
 mod replacement_budget;
 mod service;
 mod validation;
-mod witness;
 
 pub use config::ServiceConfig;
 pub use encoding::DecodeError;

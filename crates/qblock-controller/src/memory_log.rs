@@ -1,13 +1,13 @@
 //! A model of the replicated log for tests and the simulator.
 
 use std::cell::{Cell, Ref, RefCell};
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
+use qblock_protocol::ClusterState;
 use qblock_protocol::message::control::{ControllerInfo, ControllerList};
-use qblock_protocol::message::session::{LeaderReply, NotLeader, Witness};
-use qblock_protocol::{ClusterState, Member};
+use qblock_protocol::message::session::{LeaderReply, NotLeader};
 use qblock_rpc::{Listener, Network};
 use tokio::time::sleep;
 
@@ -33,7 +33,6 @@ struct Shared {
     confirmed_term: Cell<Option<u64>>,
     is_restart_ignored: Cell<bool>,
     /// The latest service at each address.
-    services: Vec<RefCell<Weak<Service>>>,
     leader_index: Cell<Option<usize>>,
     term: Cell<u64>,
     commit_delay: Cell<Duration>,
@@ -53,7 +52,6 @@ impl MemoryLog {
             confirmations: vec![Cell::new(false); addresses.len()],
             confirmed_term: Cell::default(),
             is_restart_ignored: Cell::default(),
-            services: vec![RefCell::default(); addresses.len()],
             addresses,
             leader_index: Cell::default(),
             term: Cell::default(),
@@ -71,15 +69,7 @@ impl MemoryLog {
         let _running = RunningGuard::new(&self, index);
         let view = Rc::new(ControllerView { shared: self.0.clone(), index });
         let service = Service::new(self.0.config.clone(), view, network);
-        self.0.services[index].replace(Rc::downgrade(&service));
         service.serve(listener).await;
-    }
-
-    /// Returns the log positions of `member` that a running controller at `address` knows.
-    pub fn list_witnesses(&self, address: &str, member: Member) -> Vec<Witness> {
-        (self.0.addresses.iter().position(|candidate| candidate == address))
-            .and_then(|index| self.0.services[index].borrow().upgrade())
-            .map_or_else(Vec::new, |service| service.list_witnesses(member))
     }
 
     /// Sets the time that a commit takes before it is applied, and again before it is reported.

@@ -227,7 +227,6 @@ async fn send_heartbeats(
 /// Returns the revision of the reply's update.
 fn apply_reply(sender: &HeartbeatSender, reply: HeartbeatReply) -> Revision {
     let replica = &*sender.replica;
-    reply.witnesses.into_iter().for_each(|witness| check_witness(replica, witness));
     let whole_state = reply.encoded_state.and_then(|bytes| postcard::from_bytes(&bytes).ok());
     let update: StateUpdate = whole_state.unwrap_or(reply.update);
     let revision = update.revision;

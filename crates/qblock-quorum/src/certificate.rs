@@ -79,8 +79,9 @@ impl Cluster {
             }
             _ => self.store_on_witnesses(voter).await.map(|()| true),
         };
+        let positions = Vec::from_iter(voters.iter().map(|voter| voter.to_witness()));
         let witnesses = try_join_all(voters.iter().map(store_on_witnesses));
-        let ((), results) = try_join(self.store_on_voters(voters), witnesses).await?;
+        let ((), results) = try_join(self.store_on_voters(&positions), witnesses).await?;
         Ok(if results.contains(&false) {
             Certificate::WithoutWitnesses
         } else {
@@ -91,17 +92,17 @@ impl Cluster {
     /// Stores the position of each of `voters` in its own witness file and on all the others.
     pub async fn store_on_voters(
         self: &Rc<Self>,
-        voters: &[VoterPosition],
+        voters: &[Witness],
     ) -> Result<(), CertificateError> {
         let mut calls = FuturesUnordered::new();
-        for voter in voters {
+        for &voter in voters {
             for holder in voters {
                 let is_needed = match holder.member == voter.member {
                     true => guard!("R20.witness-file"),
                     false => guard!("R20.other-voter"),
                 };
                 if is_needed {
-                    calls.push(self.store_position(holder.member.node_id, voter.to_witness()));
+                    calls.push(self.store_position(holder.member.node_id, voter));
                 }
             }
         }

@@ -1,9 +1,8 @@
 //! One thread's view of the cluster: its configuration and cached state.
 
-use std::cell::{Cell, OnceCell, Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
@@ -16,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 
+use crate::Backoff;
 use crate::commit::CommitQueue;
 use crate::controller_pool::ControllerPool;
 use crate::node_pool::NodePool;
@@ -24,8 +24,6 @@ use crate::position_queue::PositionQueues;
 use crate::proofs::Proofs;
 use crate::relay::Relay;
 use crate::slow_history::SlowHistory;
-use crate::witness_queue::WitnessQueues;
-use crate::{Backoff, WitnessTable};
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -48,8 +46,6 @@ pub struct ClusterConfig {
     pub commit_delay: Duration,
     /// Whether this process carries signed packets and entries to nodes. Nodes do not.
     pub is_relay: bool,
-    /// Whether a write or write-back with two votes waits for [`Cluster::persist_witnesses`].
-    pub persists_witnesses: bool,
 }
 
 impl Default for ClusterConfig {
@@ -65,7 +61,6 @@ impl Default for ClusterConfig {
             min_hedge_delay: Duration::from_millis(3),
             commit_delay: Duration::from_millis(20),
             is_relay: true,
-            persists_witnesses: false,
         }
     }
 }
@@ -92,8 +87,6 @@ pub struct Cluster {
     pub(crate) relay: RefCell<Relay>,
     /// The attach epoch of each volume whose holder may have died without being fenced.
     pub(crate) unchecked_holders: RefCell<BTreeMap<VolumeId, AttachEpoch>>,
-    pub(crate) witness_table: OnceCell<Arc<WitnessTable>>,
-    pub(crate) witness_queues: WitnessQueues,
     state: RefCell<ClusterState>,
     state_observers: RefCell<Vec<StateObserver>>,
     state_changed: Notify,
@@ -117,8 +110,6 @@ impl Cluster {
             proofs: RefCell::default(),
             relay: RefCell::default(),
             unchecked_holders: RefCell::default(),
-            witness_table: OnceCell::new(),
-            witness_queues: WitnessQueues::default(),
             config,
             state: RefCell::default(),
             state_observers: RefCell::default(),

@@ -11,7 +11,6 @@ mod controller_pool;
 mod error;
 mod exchange;
 mod link_probe;
-mod loaded_witnesses;
 mod lost_version;
 mod node_connection;
 mod node_pool;
@@ -28,7 +27,6 @@ mod slow_history;
 mod successor;
 mod transfer;
 mod vote;
-mod witness_queue;
 mod witness_table;
 
 pub use backoff::{Backoff, FailurePeriod, RetryDeadline, RetryDelay};

@@ -5,13 +5,12 @@ use std::mem;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use futures::future::join_all;
-use qblock_protocol::message::session::{Hello, ReportWitnesses, Witness};
+use qblock_protocol::message::session::{Hello, Witness};
 use qblock_protocol::timeouts::MAX_RECONNECT_DELAY;
-use qblock_protocol::{ClusterState, GroupEntry, Method, NodeId, NodeMode, Role, VolumeId};
+use qblock_protocol::{GroupEntry, Method, NodeId, Role, VolumeId};
 use qblock_rpc::{Connection, FlowStatus, FlowTotals};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use crate::{CallError, Cluster, NodeConnection};
 
@@ -158,11 +157,7 @@ impl Cluster {
         self.nodes.borrow().peers.get(&node_id)?.witness
     }
 
-    /// Keeps `witness` if it is later than the known one. `Hello` and commit marks pass it on.
-    pub fn record_witness(&self, witness: Witness) {
-        self.update_peer(witness.member.node_id, |peer| peer.record_witness(witness));
-    }
-
+    /// Keeps `witness` if it is later than the known one. The next `Hello` presents it.
     pub(crate) fn record_voter_position(&self, witness: Witness) {
         self.update_peer(witness.member.node_id, |peer| {
             peer.record_witness(witness);
@@ -205,28 +200,7 @@ impl Peer {
     }
 }
 
-/// Connects again if this process is a witness of the node, which cannot call a client itself. A
-/// restarted node waits for this `Hello` before it votes (R9).
-async fn reconnect_as_witness(cluster: Weak<Cluster>, node_id: NodeId) -> Option<NodeConnection> {
-    sleep(MAX_RECONNECT_DELAY).await;
-    let cluster = cluster.upgrade()?;
-    if cluster.get_witness(node_id).is_none() && !cluster.has_loaded_witness(node_id) {
-        return None;
-    }
-    // A rolled-back node does not know that it was removed, and can vote until it is replaced.
-    let is_gone = |state: &ClusterState| {
-        state.get_node(node_id).is_some_and(|node| node.mode == NodeMode::Removed)
-            && !state.iter_groups().any(|(_, group)| group.involves_node(node_id))
-    };
-    if is_gone(&cluster.state()) {
-        return None;
-    }
-    // This fails only after a later connection has ended, which causes its own attempt.
-    cluster.connect_node(node_id).ok()
-}
-
-/// Performs the handshake, waits for the connection to end, and reports the node's last position
-/// to every controller, because the node may return with a rolled-back disk.
+/// Performs the handshake, and waits for the connection to end.
 async fn monitor_connection(
     cluster: Weak<Cluster>,
     connection: NodeConnection,
@@ -234,12 +208,9 @@ async fn monitor_connection(
 ) -> Option<()> {
     let node_id = connection.node_id();
     let call_timeout = cluster.upgrade()?.config.call_timeout;
-    if cluster.upgrade()?.record_loaded_witness(&connection).await.is_none() {
-        connection.rpc().close();
-    }
-    let initial_witness = cluster.upgrade()?.get_witness(node_id);
+    let witness = cluster.upgrade()?.get_witness(node_id);
     let history_id = cluster.upgrade()?.state().history_id();
-    let hello = Hello { witness: initial_witness, history_id };
+    let hello = Hello { witness, history_id };
     let error = match connection.perform_handshake(node_name, hello, call_timeout).await {
         Ok(()) => {
             cluster.upgrade()?.update_peer(node_id, |peer| peer.failure = None);
@@ -252,13 +223,5 @@ async fn monitor_connection(
     cluster
         .upgrade()?
         .update_peer(node_id, |peer| peer.record_failure(connection.connection_id(), error));
-    spawn_local(reconnect_as_witness(cluster.clone(), node_id));
-    let witness = cluster
-        .upgrade()?
-        .get_witness(node_id)
-        .filter(|&witness| Some(witness) != initial_witness)?;
-    let report = ReportWitnesses { witnesses: vec![witness], history_id };
-    let controllers = cluster.upgrade()?.connect_controllers();
-    let calls = controllers.iter().map(|controller| controller.call(&report));
-    timeout(call_timeout, join_all(calls)).await.ok().map(drop)
+    Some(())
 }

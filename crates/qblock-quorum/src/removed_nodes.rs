@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::Cluster;
 
 impl Cluster {
-    /// Calls as often as a witness does, so that a starting node is told before it votes (R9).
+    /// Calls every `MAX_RECONNECT_DELAY`, so that a starting node is told before it votes (R9).
     pub async fn inform_removed_nodes(self: &Rc<Self>) -> Infallible {
         loop {
             let entries = self.list_nodes_to_inform();

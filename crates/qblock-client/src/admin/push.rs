@@ -1,5 +1,7 @@
 //! Delivery of a committed command's entries to the nodes, before the command reports success.
 
+mod fence;
+
 use std::collections::BTreeSet;
 use std::future::{pending, ready};
 use std::pin::pin;
@@ -12,8 +14,8 @@ use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
-    ChangeOutcome, ClusterState, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Revision,
-    StateUpdate, VolumeId, guard,
+    ClusterState, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Revision, StateUpdate,
+    VolumeId, guard,
 };
 use tokio::time::{sleep, timeout};
 
@@ -126,37 +128,6 @@ impl Admin {
         }
     }
 
-    /// Has a majority of every group store `update`. Returns the nodes that are missing for
-    /// that after `FENCE_TIMEOUT`, and so nothing on success.
-    pub(super) async fn store_fence(&self, update: StateUpdate) -> Result<Vec<String>, AdminError> {
-        let request = PushState { update };
-        let (mut contacted_ids, mut confirmed_ids) = (BTreeSet::new(), BTreeSet::new());
-        let mut calls = FuturesUnordered::new();
-        let mut deadline = pin!(sleep(FENCE_TIMEOUT));
-        loop {
-            // The map must be later than the confirmations. A node that joins after it takes the
-            // fence from both remaining members, of which one has confirmed (R8).
-            self.fetch_leader_state().await?;
-            let mut replica_sets = list_replica_sets(&self.cluster.state());
-            replica_sets.retain(|node_ids| !has_majority(node_ids, &confirmed_ids));
-            if replica_sets.is_empty() {
-                return Ok(Vec::new());
-            }
-            let new_ids = replica_sets.iter().flatten().filter(|&&id| contacted_ids.insert(id));
-            calls.extend(new_ids.map(|&node_id| self.push_until_stored(node_id, &request)));
-            let mut confirmations = calls.by_ref().take_until(deadline.as_mut());
-            while !replica_sets.is_empty() {
-                let Some(node_id) = confirmations.next().await else {
-                    let node_ids: BTreeSet<_> = replica_sets.into_iter().flatten().collect();
-                    let missing_ids = node_ids.difference(&confirmed_ids);
-                    return Ok(missing_ids.map(|&node_id| self.get_node_name(node_id)).collect());
-                };
-                confirmed_ids.insert(node_id);
-                replica_sets.retain(|node_ids| !has_majority(node_ids, &confirmed_ids));
-            }
-        }
-    }
-
     async fn push_until_stored(&self, node_id: NodeId, request: &PushState) -> NodeId {
         while self.cluster.call_node(node_id, request).await.is_err() {
             sleep(MAX_RETRY_DELAY).await;
@@ -179,14 +150,6 @@ fn must_survive_rebuild(command: &AdminCommand) -> bool {
             | AdminCommand::ReleaseHold { .. }
             | AdminCommand::Volume { command: VolumeCommand::Unlock, .. }
     )
-}
-
-/// Lists the distinct replica sets. A change in progress can end with either of its two.
-fn list_replica_sets(state: &ClusterState) -> BTreeSet<[NodeId; REPLICA_COUNT]> {
-    let groups = state.iter_groups().map(|(_, &group)| group);
-    (groups.flat_map(|group| [Some(group), group.apply_outcome(ChangeOutcome::Activate)]).flatten())
-        .map(|group| group.members.map(|member| member.node_id))
-        .collect()
 }
 
 fn has_no_majority(state: &ClusterState) -> bool {

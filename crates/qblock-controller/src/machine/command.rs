@@ -27,7 +27,8 @@ pub(crate) enum Command {
         description: NodeDescription,
     },
     SetLiveness(Vec<(Member, Liveness)>),
-    RecordWitnesses(Vec<Witness>),
+    /// The `boot_id` of the process that runs each node.
+    RecordBoots(Vec<(NodeId, u32)>),
     PlaceGroups(Vec<[NodeId; REPLICA_COUNT]>),
     BeginChanges {
         sender: Option<NodeId>,

@@ -37,7 +37,6 @@ use self::indexed_state::IndexedState;
 use self::node::Registration;
 use self::released_names::NameRelease;
 pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds, fence_volume};
-use crate::witness::WitnessTable;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StateMachine {
@@ -48,7 +47,8 @@ pub(crate) struct StateMachine {
     /// Every new incarnation is above this one.
     incarnation_floor: Incarnation,
     registrations: BTreeMap<NodeId, Registration>,
-    witnesses: WitnessTable,
+    /// The latest known start of each node, by which a new leader tells its process from a duplicate.
+    boot_ids: BTreeMap<NodeId, u32>,
     /// Revision at which each volume's current unclean mark was set.
     unclean_revisions: BTreeMap<VolumeId, Revision>,
     /// Expiry of each maintenance hold, in Unix seconds on the clock of the leader that created it.
@@ -94,8 +94,8 @@ impl StateMachine {
                 self.describe_node(witness, description)?;
             }
             Command::SetLiveness(changes) => self.set_liveness(changes),
-            Command::RecordWitnesses(witnesses) => {
-                witnesses.into_iter().for_each(|witness| self.witnesses.insert(witness));
+            Command::RecordBoots(boot_ids) => {
+                self.boot_ids.extend(boot_ids);
             }
             Command::PlaceGroups(replica_sets) => self.place_groups(replica_sets),
             Command::BeginChanges { sender, changes } => {
@@ -176,8 +176,8 @@ impl StateMachine {
         &self.state
     }
 
-    pub fn witnesses(&self) -> &WitnessTable {
-        &self.witnesses
+    pub fn get_boot_id(&self, node_id: NodeId) -> Option<u32> {
+        self.boot_ids.get(&node_id).copied()
     }
 
     pub fn iter_gateway_names(&self) -> impl Iterator<Item = &String> {

@@ -122,6 +122,7 @@ impl StateMachine {
         }
         let member = node.to_member();
         self.registrations.entry(node.node_id).or_default().request = Some((request_id, replaces));
+        self.boot_ids.remove(&node.node_id);
         self.publish_description(node, 0, description);
         Ok(Output::Node(member))
     }

@@ -34,14 +34,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join3;
+use qblock_protocol::Method;
 use qblock_protocol::message::control::{
-    ControlError, ControlReply, FetchWitnesses, ListControllers, ProbeControllerDisk,
+    ControlError, ControlReply, ListControllers, ProbeControllerDisk,
 };
 use qblock_protocol::message::link::ProbeLink;
-use qblock_protocol::message::session::{
-    FetchState, LeaderReply, NotLeader, ReportWitnesses, Witness,
-};
-use qblock_protocol::{Member, Method};
+use qblock_protocol::message::session::{FetchState, LeaderReply, NotLeader};
 use qblock_rpc::{Listener, Network, Router, ServerConnection};
 use tokio::time::{sleep, timeout};
 
@@ -90,10 +88,6 @@ impl Service {
         Rc::new(Self { replica, leader: RefCell::default() })
     }
 
-    pub fn list_witnesses(&self, member: Member) -> Vec<Witness> {
-        self.replica.list_witnesses(member)
-    }
-
     /// Serves `listener` and runs the timers until the future is dropped.
     pub async fn serve(self: Rc<Self>, listener: Box<dyn Listener>) {
         self.serve_with_router(Router::new(|connection| connection), listener).await;
@@ -112,21 +106,6 @@ impl Service {
         let Routes { router, .. } = Routes { service: &self, router }
             .add_replica_route(async |replica, request: FetchState| {
                 replica.create_signed_update(request.known_revision).await
-            })
-            .add_replica_route(async |replica, request: FetchWitnesses| {
-                if replica.borrow_machine().cluster().is_other_history(request.history_id) {
-                    return Vec::new();
-                }
-                replica.list_history_witnesses(request.member, request.history_id)
-            })
-            .add_replica_route(Replica::handle_store_witnesses)
-            .add_replica_route(async |replica, request: ReportWitnesses| {
-                if !replica.borrow_machine().cluster().is_other_history(request.history_id) {
-                    request
-                        .witnesses
-                        .into_iter()
-                        .for_each(|witness| replica.record_witness(witness));
-                }
             })
             .add_replica_route(async |replica, _: ListControllers| replica.log.list_controllers())
             .add_replica_route(async |replica, _: ProbeControllerDisk| {

@@ -95,7 +95,6 @@ impl Leader {
         self.nodes.borrow_mut().processes.record_heartbeat(node_id, connection, boot_id);
         self.nodes.borrow_mut().stored_revisions.insert(witness.member.node_id, stored_revision);
         self.omitted_volumes.borrow_mut().record_report(node_id, known_revision, omitted_volumes);
-        self.replica.record_witness(witness);
         self.confirmation.borrow_mut().record_report(witness.member.node_id);
         self.update_revision_check();
         if self.borrow_machine().is_description_new(witness, &description) {
@@ -123,7 +122,6 @@ impl Leader {
         Ok(HeartbeatReply {
             update,
             encoded_state,
-            witnesses: self.replica.list_witnesses(witness.member),
             space: self.get_node_space_summary(witness.member.node_id),
             replacement_bytes_per_second: self
                 .nodes
@@ -146,9 +144,8 @@ impl Leader {
         };
         let processes = &mut self.nodes.borrow_mut().processes;
         // A new leader has yet to hear the running processes.
-        let witnesses = machine.witnesses().iter_member(node.to_member());
-        let known_ids = Vec::from_iter(witnesses.map(|witness| witness.position.boot_id));
-        let is_unknown = boot_id.is_none_or(|id| !known_ids.is_empty() && !known_ids.contains(&id))
+        let known_id = machine.get_boot_id(node.node_id);
+        let is_unknown = boot_id.is_none_or(|id| known_id.is_some_and(|known_id| known_id != id))
             && machine.are_groups_placed()
             && node.liveness == Liveness::Up
             && !processes.has_process(node.node_id)

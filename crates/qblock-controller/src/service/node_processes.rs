@@ -95,6 +95,10 @@ impl NodeProcesses {
         process.unstable_starts.take_if(|_| process.first_time.elapsed() >= STABLE_UPTIME);
     }
 
+    pub fn iter_boot_ids(&self) -> impl Iterator<Item = (NodeId, u32)> {
+        self.0.iter().map(|(&node_id, process)| (node_id, process.boot_id))
+    }
+
     /// Returns whether the node has restarted throughout `duration`, and never run for long.
     pub fn is_in_crash_loop(&self, node_id: NodeId, duration: Duration) -> bool {
         (self.0.get(&node_id).and_then(|process| process.unstable_starts)).is_some_and(

@@ -1,11 +1,10 @@
 //! The state that a controller has whether or not it leads, and the reads that it serves from it.
 
-use std::cell::{Ref, RefCell, RefMut};
+use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use qblock_protocol::message::session::{LogPosition, StoreWitnesses, Witness};
-use qblock_protocol::{HistoryId, Member, Revision, SignedUpdate, StateUpdate};
+use qblock_protocol::{Revision, SignedUpdate, StateUpdate};
 use qblock_rpc::Network;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::yield_now;
@@ -14,15 +13,12 @@ use tokio::time::Instant;
 use crate::ServiceConfig;
 use crate::log::ReplicatedLog;
 use crate::machine::StateMachine;
-use crate::witness::WitnessTable;
 
 pub(super) struct Replica {
     pub config: ServiceConfig,
     pub log: Rc<dyn ReplicatedLog>,
     pub network: Rc<dyn Network>,
     start_time: Instant,
-    /// Witnesses that this controller has received itself, and their history. The leader commits them.
-    witnesses: RefCell<(Option<HistoryId>, WitnessTable)>,
     pub tick_requested: Notify,
     full_scan_lock: Mutex<()>,
     /// The latest result of `encode_state`, with its revision.
@@ -40,7 +36,6 @@ impl Replica {
             log,
             network,
             start_time: Instant::now(),
-            witnesses: RefCell::default(),
             tick_requested: Notify::new(),
             full_scan_lock: Mutex::default(),
             encoded_state: RefCell::default(),
@@ -97,63 +92,5 @@ impl Replica {
     async fn throttle_full_scans(&self) {
         let _guard = self.full_scan_lock.lock().await;
         yield_now().await;
-    }
-
-    /// Returns the received witnesses. A rebuild that restores another history discards them.
-    pub fn borrow_witnesses(&self) -> RefMut<'_, WitnessTable> {
-        let history_id = self.borrow_machine().cluster().history_id();
-        let mut received = self.witnesses.borrow_mut();
-        if received.0 != history_id {
-            *received = (history_id, WitnessTable::default());
-        }
-        RefMut::map(received, |(_, witnesses)| witnesses)
-    }
-
-    pub fn record_witness(&self, witness: Witness) {
-        if self.borrow_machine().get_current_node(witness.member).is_some() {
-            self.borrow_witnesses().insert(witness);
-        }
-    }
-
-    pub async fn handle_store_witnesses(&self, request: StoreWitnesses) -> bool {
-        let StoreWitnesses { witnesses, history_id } = request;
-        let is_node_known = |witness: &Witness| {
-            self.borrow_machine().cluster().get_node(witness.member.node_id).is_some()
-        };
-        if self.borrow_machine().cluster().is_other_history(Some(history_id))
-            || !witnesses.iter().all(is_node_known)
-        {
-            return false;
-        }
-        witnesses.iter().for_each(|&witness| self.record_witness(witness));
-        let Some(table) = &self.config.witness_table else { return true };
-        table.store_witnesses(history_id, &witnesses).await
-    }
-
-    pub fn list_witnesses(&self, member: Member) -> Vec<Witness> {
-        self.list_history_witnesses(member, self.borrow_machine().cluster().history_id())
-    }
-
-    /// `history_id` selects the rows of the table, which is loaded before the log is applied.
-    pub fn list_history_witnesses(
-        &self,
-        member: Member,
-        history_id: Option<HistoryId>,
-    ) -> Vec<Witness> {
-        let loaded = (self.config.witness_table.as_ref())
-            .and_then(|table| table.get_loaded_witness(member.node_id, history_id))
-            .filter(|witness| witness.member == member);
-        let (machine, received) = (self.borrow_machine(), self.borrow_witnesses());
-        let committed = machine.witnesses().iter_member(member);
-        // A disk can be rolled back to an incarnation that has since been replaced.
-        let successor = (machine.cluster().get_node(member.node_id))
-            .map(|node| node.to_member())
-            .filter(|&current| current > member);
-        committed
-            .chain(loaded)
-            .filter(|&witness| !received.covers(witness))
-            .chain(received.iter_member(member))
-            .chain(successor.map(|member| Witness { member, position: LogPosition::default() }))
-            .collect()
     }
 }

@@ -24,7 +24,7 @@ impl Leader {
             Self::plan_fence_publication,
             Self::plan_mark_clearing,
             Self::plan_name_clearing,
-            Self::plan_witnesses,
+            Self::plan_boots,
             Self::plan_pool_usage,
             Self::plan_snapshot_expiry,
             Self::plan_claim_expiry,
@@ -87,10 +87,11 @@ impl Leader {
         (revision >= oldest_revision).then_some(Command::ClearReleasedNames(revision))
     }
 
-    fn plan_witnesses(&self) -> Option<Command> {
-        let (machine, received) = (self.borrow_machine(), self.replica.borrow_witnesses());
-        let witnesses: Vec<_> =
-            received.iter().filter(|&witness| machine.witnesses().admits(witness)).collect();
-        (!witnesses.is_empty()).then_some(Command::RecordWitnesses(witnesses))
+    fn plan_boots(&self) -> Option<Command> {
+        let (machine, nodes) = (self.borrow_machine(), self.nodes.borrow());
+        let boot_ids: Vec<_> = (nodes.processes.iter_boot_ids())
+            .filter(|&(node_id, boot_id)| machine.get_boot_id(node_id) != Some(boot_id))
+            .collect();
+        (!boot_ids.is_empty()).then_some(Command::RecordBoots(boot_ids))
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_controller::{RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers};
 use qblock_protocol::message::control::{
-    AdminCommand, BeginRebuild, ControlError, FetchWitnesses, RestoreState, Setting,
+    AdminCommand, BeginRebuild, ControlError, RestoreState, Setting,
 };
 use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{Role, StateUpdate};
@@ -95,31 +95,6 @@ async fn refuses_rebuild_until_only_one_history_with_volumes_runs() {
         sleep(Duration::from_secs(2)).await;
         assert!(cluster.fetch_state().await.find_volume("old").is_some());
         assert!(second_nodes[0].peer.cluster.state().find_volume("new").is_some());
-    })
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn gives_intact_node_no_witness_of_empty_node_that_received_its_member() {
-    run_test(async {
-        let mut cluster = start_and_lose_controllers().await;
-        let empty = TestNode::register(&cluster.network, describe_node(3)).await;
-        let position = LogPosition { boot_count: 9, sequence: 9, boot_id: 9 };
-        empty.peer.call_leader(&empty.create_heartbeat(position)).await.unwrap();
-        let intact = cluster.nodes[cluster.find_node_index(empty.member)].peer.cluster.clone();
-        let request =
-            FetchWitnesses { member: empty.member, history_id: intact.state().history_id() };
-        let assert_no_witness = async || {
-            for controller in intact.connect_controllers() {
-                let witnesses = controller.call(&request).await.unwrap();
-                assert!(witnesses.iter().all(|it| it.position != position), "{witnesses:?}");
-            }
-        };
-
-        assert_no_witness().await;
-        cluster.nodes.iter_mut().for_each(TestNode::start_tasks);
-        run_rebuild(&cluster).await.unwrap();
-        assert_no_witness().await;
     })
     .await;
 }

@@ -1,10 +1,9 @@
-//! Registration, heartbeats, witnesses, liveness and removal.
+//! Registration, heartbeats, liveness and removal.
 
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, ControlError, FetchWitnesses, ListCandidates, NodeCommand, RegisterNode, Setting,
-    SpaceReport,
+    AdminCommand, ControlError, ListCandidates, NodeCommand, RegisterNode, Setting, SpaceReport,
 };
 use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{Liveness, Role};
@@ -64,29 +63,6 @@ async fn takes_address_only_from_latest_boot_of_node_itself_and_keeps_operator_q
 
         let node = cluster.fetch_state().await.find_node("node-0").unwrap().clone();
         assert_eq!((node.address.as_str(), node.quota_bytes), ("new", GIB / 2));
-    })
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn keeps_witness_of_earlier_boot_on_every_controller() {
-    run_test(async {
-        let cluster = TestCluster::start(3, 4).await;
-        let node = &cluster.nodes[0];
-        for (boot_count, sequence) in [(1, 100), (1, 90), (2, 51)] {
-            let heartbeat = node.create_heartbeat(create_position(boot_count, sequence));
-            node.peer.call_leader(&heartbeat).await.unwrap();
-        }
-        sleep(Duration::from_secs(1)).await;
-
-        for connection in node.peer.cluster.connect_controllers() {
-            let witnesses = connection
-                .call(&FetchWitnesses { member: node.member, history_id: None })
-                .await
-                .unwrap();
-            let positions: Vec<_> = witnesses.iter().map(|witness| witness.position).collect();
-            assert_eq!(positions[1..], [create_position(1, 100), create_position(2, 51)]);
-        }
     })
     .await;
 }

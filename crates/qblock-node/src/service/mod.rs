@@ -24,6 +24,7 @@ mod vote_queue;
 
 use std::rc::Rc;
 
+use qblock_protocol::message::session::StoreFence;
 use qblock_rpc::Router;
 
 pub(crate) use self::acceptor::Acceptor;
@@ -33,6 +34,7 @@ pub(crate) use self::copies::handle_verify_copy;
 pub(crate) use self::inspect::handle_list_copies;
 pub(crate) use self::session::Session;
 use self::vote_queue::bind_vote_handler;
+use crate::repair::cast_member_vote;
 use crate::replica::Replica;
 use crate::route::bind_handler;
 
@@ -48,6 +50,10 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(replica, state::handle_fetch_entries))
         .route(async |session: Rc<Session>, request| {
             state::handle_push_state(&session.acceptor, session.connection.peer(), request).await
+        })
+        .route(async |session: Rc<Session>, StoreFence(request)| {
+            state::handle_push_state(&session.acceptor, session.connection.peer(), request).await;
+            cast_member_vote(&session.acceptor).await
         })
         .route(bind_handler(replica, state::handle_push_signed_state))
         .route(bind_handler(replica, read::handle_list_stripes))

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::block::Vote;
 use super::control::{OpenTarget, OpenTargets};
 use crate::{
     GroupId, HistoryId, Holder, Member, NodeId, Revision, SignedUpdate, StateUpdate, VolumeId,
@@ -12,14 +13,12 @@ define_methods! {
     1: Hello => HelloReply, [Admin, Controller, Node, Gateway, Monitor];
     2: FetchState => SignedUpdate, [Admin, Controller, Node, Gateway, Monitor];
     3: PushState => (), [Admin, Controller, Node, Gateway];
-    4: ReportWitnesses => (), [Admin, Node, Gateway];
     5: FetchEntries => SignedUpdate, [Admin, Node, Gateway];
     6: PushSignedState => bool, [Admin, Gateway];
-    7: CheckStoredWitness => PositionStatus, [Gateway];
     8: AnnounceOpenVolumes => (), [Admin, Gateway];
     9: ListAnnouncedClients => Vec<String>, [Admin];
     28: CloseLostAnnouncements => (), [Admin];
-    113: StoreWitnesses => bool, [Admin, Gateway];
+    273: StoreFence => Option<Vote<Member>>, [Admin];
 }
 
 /// A durable position of a node's log. Positions of one disk history only increase.
@@ -47,27 +46,6 @@ pub struct Hello {
     pub witness: Option<Witness>,
     /// The caller's history. A node of another one ignores `witness`.
     pub history_id: Option<HistoryId>,
-}
-
-/// Asks whether the node has lost `witness`, which can predate a restore of the whole cluster.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct CheckStoredWitness {
-    pub witness: Witness,
-    pub history_id: HistoryId,
-    /// Whether a majority of the controllers had also stored `witness`, or its write got three votes.
-    pub is_redundant: bool,
-    /// If set, a node that has lost `witness` abstains until this connection's `Hello`, and ends its
-    /// incarnation if the connection closes first.
-    pub precedes_hello: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PositionStatus {
-    /// The position is in the node's log, or does not apply to its incarnation or history.
-    Consistent,
-    Lost,
-    /// Every partner lacks it too or, if `is_redundant`, a majority of the controllers.
-    LostByWitnesses,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +80,11 @@ pub struct PushState {
     pub update: StateUpdate,
 }
 
+/// Like [`PushState`]. The reply is the node with a position that covers the entries (R20), or `None`
+/// if it has no incarnation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreFence(pub PushState);
+
 /// Gives a node the node, group and volume entries of updates that a controller or node has signed.
 /// They are durable when it replies. The reply is `false` if it has rejected a signature.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,21 +116,6 @@ pub struct CloseLostAnnouncements {
 pub struct ListAnnouncedClients {
     pub volume_id: VolumeId,
     pub target: OpenTarget,
-}
-
-/// Tells a controller the last positions seen on connections that have ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReportWitnesses {
-    pub witnesses: Vec<Witness>,
-    pub history_id: Option<HistoryId>,
-}
-
-/// Asks a controller, leader or not, to sync the positions of a write with two votes to its witness
-/// table. The reply is `false` if they are not durable.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoreWitnesses {
-    pub witnesses: Vec<Witness>,
-    pub history_id: HistoryId,
 }
 
 /// Reply of a method that only the controllers' leader serves.

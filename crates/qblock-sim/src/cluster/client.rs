@@ -56,7 +56,6 @@ impl Cluster {
         let cluster_config = ClusterConfig {
             rack: Some(rack.to_owned()),
             quorum_timeout: self.options.request_timeout,
-            persists_witnesses: self.options.persists_witnesses,
             ..self.create_cluster_config(&self.get_host(ADMIN_NAME))
         };
         ClusterView::new(network, cluster_config, self.generate_seed())

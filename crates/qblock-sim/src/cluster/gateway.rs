@@ -49,7 +49,6 @@ impl Cluster {
     pub(super) async fn run_gateway(self: Rc<Self>, host: Rc<Host>, network: Rc<dyn Network>) {
         let mut config = ClusterConfig {
             quorum_timeout: self.options.request_timeout,
-            persists_witnesses: self.options.persists_witnesses,
             ..self.create_cluster_config(&host)
         };
         let is_admin = *host.name == *ADMIN_NAME;

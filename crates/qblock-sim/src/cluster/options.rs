@@ -33,9 +33,6 @@ pub struct ClusterOptions {
     pub page_format: PageFormat,
     /// Adjusts a node's configuration at each start.
     pub configure_node: fn(&mut NodeConfig, &mut SmallRng),
-    /// Whether clients store the witnesses and marks of a write with two votes, as real ones do.
-    /// Many scripted scenarios need a write without marks, so only random schedules always set it.
-    pub persists_witnesses: bool,
 }
 
 impl Default for ClusterOptions {
@@ -56,7 +53,6 @@ impl Default for ClusterOptions {
             client_config: ClientConfig::default(),
             page_format: PageFormat::Plain,
             configure_node: |_, _| {},
-            persists_witnesses: false,
         }
     }
 }

@@ -4,7 +4,9 @@ use std::fmt;
 use std::rc::Rc;
 
 use qblock_protocol::Method;
-use qblock_protocol::message::{block, change, control, pending_limit, repair, rows, session};
+use qblock_protocol::message::{
+    block, change, control, pending_limit, position, repair, rows, session,
+};
 use qblock_rpc::{Frame, FrameKind};
 use serde::de::DeserializeOwned;
 
@@ -77,17 +79,18 @@ impl fmt::Display for Message {
             )*)*};
         }
         write_body! {
-            session: Hello, FetchState, FetchEntries, PushState, PushSignedState, ReportWitnesses;
+            session: Hello, FetchState, FetchEntries, PushState, PushSignedState, StoreFence;
             block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor,
                 ListStripes, ReadCopy, CacheCopy, ReadThrough, ReadCommitted;
-            control: FetchLatestState, Administer, RegisterNode, Heartbeat, FetchWitnesses,
+            control: FetchLatestState, Administer, RegisterNode, Heartbeat,
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
                 PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder,
                 ReportOpenVolumes;
+            position: StorePositions, ReportPosition;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
             pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
             rows: GrantRows, RequestRows, CountFreeRows;
-            change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
+            change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
                 ConfirmPurge, PurgeRecords;
         }
         write!(formatter, "{:?} method_id={}", frame.kind, frame.method_id)

@@ -93,7 +93,6 @@ impl Schedule {
             configure_node,
             uses_raft: rng.random_bool(0.4),
             page_format: if is_extended { PageFormat::TrailingCrc } else { PageFormat::Plain },
-            persists_witnesses: true,
             ..ClusterOptions::default()
         };
         // A few kinds at a time reach deeper states than a mix of all of them.

@@ -49,8 +49,8 @@ macro_rules! describe_methods {
 }
 
 pub const METHODS: &[MethodInfo] = describe_methods! {
-    session: Hello, FetchState, PushState, ReportWitnesses, FetchEntries, PushSignedState;
-    session: CheckStoredWitness, AnnounceOpenVolumes, ListAnnouncedClients;
+    session: Hello, FetchState, PushState, FetchEntries, PushSignedState;
+    session: AnnounceOpenVolumes, ListAnnouncedClients;
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
         ReadCopy, CacheCopy, VerifyCopy, ReadThrough, PollCreditRecall;
     pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
@@ -60,8 +60,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools, ProbeControllerDisk,
-        RegisterNode, Heartbeat, FetchWitnesses;
-    session: StoreWitnesses;
+        RegisterNode, Heartbeat;
+    session: StoreFence;
     control: FenceHolder,
         ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, ReportEndedSessions, CheckSilentUsers, Reattach,

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::thread::available_parallelism;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use clap::{Subcommand, value_parser};
 use qblock_client::{Client, ClientConfig, WritePath};
@@ -13,7 +13,6 @@ use qblock_disk::start_heap_prefaulting;
 use qblock_gateway::{Gateway, GatewayConfig};
 use qblock_nbd::Address;
 use qblock_protocol::Role;
-use qblock_quorum::WitnessTable;
 use sd_notify::NotifyState;
 
 use super::GlobalOptions;
@@ -119,14 +118,8 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
     let reporter = ProcessReporter::new(&directory, directory.connect(rack.clone())?)
         .with_nbd_uri(plain_address.map(ServerUri::of_address));
     let worker_directory = directory.clone().with_polling(run_options.polling.busy_poll);
-    let witness_table = WitnessTable::open(directory.path().join("witness-table"))
-        .context("cannot start the thread of the witness table")?;
-    let create_client = move || {
-        worker_directory.connect(rack).map(|cluster| {
-            cluster.set_witness_table(witness_table);
-            Client::new(cluster, client_config)
-        })
-    };
+    let create_client =
+        move || worker_directory.connect(rack).map(|cluster| Client::new(cluster, client_config));
 
     start_heap_prefaulting();
     let termination = listen_for_termination()?;

@@ -1,5 +1,4 @@
-//! Messages served by the controllers. They also serve `FetchState`, `ReportWitnesses` and
-//! `StoreWitnesses`.
+//! Messages served by the controllers. They also serve `FetchState`.
 //!
 //! Every request is safe to repeat, and a delayed duplicate has no further effect.
 
@@ -40,8 +39,8 @@ pub use self::group::{
 };
 pub use self::losses::{AddBlockLoss, ListOutdatedClients};
 pub use self::node::{
-    FetchWitnesses, FilesystemReport, Heartbeat, HeartbeatReply, NodeDescription, NodeReport,
-    RegisterNode, RegisterNodeReply, SpaceReport, SpaceSummary,
+    FilesystemReport, Heartbeat, HeartbeatReply, NodeDescription, NodeReport, RegisterNode,
+    RegisterNodeReply, SpaceReport, SpaceSummary,
 };
 pub use self::pool::{ListPools, PoolStatus};
 pub use self::process::{
@@ -54,7 +53,7 @@ pub use self::status::{
     ClusterStatus, ControllerInfo, ControllerList, GetStatus, Hold, ListControllers, NodeStatus,
     ProbeControllerDisk, SpaceRates,
 };
-use super::session::{LeaderReply, Witness};
+use super::session::LeaderReply;
 use crate::{DeletedVolumes, Revision, SignedUpdate, StateUpdate, define_methods};
 
 define_methods! {
@@ -69,7 +68,6 @@ define_methods! {
 
     110: RegisterNode => ControlReply<RegisterNodeReply>, [Node];
     111: Heartbeat => ControlReply<HeartbeatReply>, [Node];
-    112: FetchWitnesses => Vec<Witness>, [Node];
 
     119: FenceHolder => ControlReply<()>, [Admin];
     117: AddBlockLoss => ControlReply<StateUpdate>, [Node];

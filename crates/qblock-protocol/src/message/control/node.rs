@@ -61,7 +61,7 @@ pub struct RegisterNodeReply {
 /// it must stop.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// The node's member and its current durable position.
+    /// The node's member and its current position, of which the controllers use only the boot.
     pub witness: Witness,
     pub description: NodeDescription,
     /// The configured quota in the latest accepted heartbeat, which rebuilt controllers have lost.
@@ -82,19 +82,9 @@ pub struct HeartbeatReply {
     pub update: StateUpdate,
     /// The whole state as a postcard-encoded `StateUpdate`, for a node that needs the map.
     pub encoded_state: Option<Bytes>,
-    /// As in the reply to [`FetchWitnesses`].
-    pub witnesses: Vec<Witness>,
     pub space: SpaceSummary,
     /// The rate up to which the node may copy the groups of lost nodes.
     pub replacement_bytes_per_second: u64,
-}
-
-/// Asks any controller for the highest position that it has seen in each of `member`'s latest
-/// boots. A later boot does not replace an earlier one, which could be the evidence of a rollback.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchWitnesses {
-    pub member: Member,
-    pub history_id: Option<HistoryId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
