@@ -1,11 +1,12 @@
 //! Runs a whole cluster as separate processes on one machine.
 //!
 //! The cluster's directory has one subdirectory for each process, with its `config.toml`,
-//! credentials, `pid`, `log` and `data/`. The futures here need a tokio `LocalSet`.
+//! credentials, `pid`, `log`, `data/` and, for a node, the link `runtime`. The futures here need a tokio `LocalSet`.
 
 mod layout;
 mod process;
 pub mod provisioning;
+mod runtime_directory;
 mod startup;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep};
 pub use self::layout::ClusterLayout;
 use self::process::LOCAL_ROLES;
 pub use self::process::LocalProcess;
+pub use self::runtime_directory::{RUNTIME_LINK_NAME, get_default_runtime_directory};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Time for which a process may ignore SIGTERM, and then SIGKILL.

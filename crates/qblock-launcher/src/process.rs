@@ -152,6 +152,9 @@ impl LocalProcess {
                 check_nbd_address(address)?;
             }
         }
+        if self.role == Role::Node {
+            self.link_runtime_directory()?;
+        }
         write_pid_file("\n")?;
         let child = Command::new(executable)
             .args([&self.role.to_string(), "run", "--config"])

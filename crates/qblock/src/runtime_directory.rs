@@ -5,6 +5,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use qblock_launcher::{RUNTIME_LINK_NAME, get_default_runtime_directory};
 use qblock_node::TmpfsRuntimeFile;
 use qblock_protocol::ClusterId;
 use rustix::fs::{FsWord, statfs};
@@ -14,6 +15,11 @@ use xxhash_rust::xxh3::xxh3_64;
 /// `TMPFS_MAGIC` of `statfs(2)`.
 const TMPFS_TYPE: FsWord = 0x0102_1994;
 
+/// Returns the target of the link `runtime` in a node's credentials directory, if it has one.
+pub fn read_runtime_link(credentials_path: &Path) -> Option<PathBuf> {
+    Some(credentials_path.join(fs::read_link(credentials_path.join(RUNTIME_LINK_NAME)).ok()?))
+}
+
 /// Opens the runtime file of a node in `directory`, or in the user's default directory. Returns
 /// `None` if that is not on tmpfs, where a disk image could contain the file.
 pub fn open_runtime_file(
@@ -21,7 +27,7 @@ pub fn open_runtime_file(
     cluster_id: ClusterId,
     node_name: &str,
 ) -> Result<Option<TmpfsRuntimeFile>> {
-    let default_directory = PathBuf::from(format!("/dev/shm/qblock-{}", geteuid().as_raw()));
+    let default_directory = get_default_runtime_directory();
     let directory = directory.unwrap_or(&default_directory);
     let open_file = || {
         DirBuilder::new().recursive(true).mode(0o700).create(directory)?;

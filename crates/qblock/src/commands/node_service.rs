@@ -23,7 +23,7 @@ use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
 use crate::process_report::ProcessReporter;
 use crate::restore_marker::{read_restore_marker, remove_restore_marker};
-use crate::runtime_directory::open_runtime_file;
+use crate::runtime_directory::{open_runtime_file, read_runtime_link};
 use crate::service::{
     PollingOption, is_wildcard_address, listen_for_termination, open_service_directory,
     read_host_name,
@@ -57,7 +57,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "NAME", value_parser = parse_label)]
     rack: Option<String>,
     /// Private directory on tmpfs, by which the node tells a restart from a reboot
-    /// [default: /dev/shm/qblock-UID]
+    /// [default: the target of the link `runtime` in --cluster, or /dev/shm/qblock-UID]
     #[arg(long, value_name = "DIRECTORY")]
     runtime_directory: Option<PathBuf>,
     /// auto, io_uring or thread_pool
@@ -80,7 +80,7 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     config.witness_file =
         Some(Rc::new(ThreadedWitnessFile::new(directory.path().join("witness"))?));
     let runtime_file = open_runtime_file(
-        arguments.runtime_directory.as_deref(),
+        arguments.runtime_directory.or_else(|| read_runtime_link(directory.path())).as_deref(),
         config.store.cluster_id,
         directory.name(),
     )?;
