@@ -19,9 +19,29 @@ pub(crate) struct Descriptors {
     shared: Arc<File>,
     /// One is in use while an operation holds a clone of it.
     durable: Vec<Arc<File>>,
+    pub(crate) location: Arc<FileLocation>,
+}
+
+pub(crate) struct FileLocation {
     path: PathBuf,
     /// The file's device and inode number.
     file_id: (u64, u64),
+}
+
+impl FileLocation {
+    /// Fails if the path names no file or another one. Any other error is no evidence of that.
+    pub(crate) fn check_path(&self) -> io::Result<()> {
+        let is_detached = match self.path.metadata() {
+            Ok(metadata) => (metadata.dev(), metadata.ino()) != self.file_id,
+            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
+        };
+        if is_detached {
+            let message =
+                format!("{:?} was deleted, moved or replaced while it was open", self.path);
+            return Err(io::Error::new(ErrorKind::NotFound, message));
+        }
+        Ok(())
+    }
 }
 
 impl Descriptors {
@@ -41,21 +61,9 @@ impl Descriptors {
         let shared = hold_lock(shared)?;
         let durable = (0..MAX_DURABLE_WRITES).map(|_| hold_lock(options.open(path)?));
         let (durable, metadata) = (durable.collect::<io::Result<_>>()?, shared.metadata()?);
-        Ok(Self { shared, durable, path: path.into(), file_id: (metadata.dev(), metadata.ino()) })
-    }
-
-    /// Fails if the path names no file or another one. Any other error is no evidence of that.
-    pub(crate) fn check_path(&self) -> io::Result<()> {
-        let is_detached = match self.path.metadata() {
-            Ok(metadata) => (metadata.dev(), metadata.ino()) != self.file_id,
-            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
-        };
-        if is_detached {
-            let message =
-                format!("{:?} was deleted, moved or replaced while it was open", self.path);
-            return Err(io::Error::new(ErrorKind::NotFound, message));
-        }
-        Ok(())
+        let location =
+            FileLocation { path: path.into(), file_id: (metadata.dev(), metadata.ino()) };
+        Ok(Self { shared, durable, location: location.into() })
     }
 
     /// Returns the description for `operation`, which must hold it until it completes.

@@ -12,11 +12,12 @@ use std::str::FromStr;
 use rustix::fs::{StatVfs, statvfs};
 use serde::de::value::{Error as ParseError, StrDeserializer};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 use crate::descriptors::Descriptors;
 use crate::ring::{Ring, RingFile};
 use crate::thread_pool::ThreadPoolFile;
-use crate::{Disk, File};
+use crate::{Disk, File, IoFuture};
 
 /// The mechanism that executes file operations.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,8 +100,10 @@ impl Disk for Directory {
         Ok(compute_available_bytes(&statvfs(&self.path)?))
     }
 
-    fn check_paths(&self) -> io::Result<()> {
-        self.files.borrow().values().try_for_each(|descriptors| descriptors.check_path())
+    fn check_paths(&self) -> IoFuture<()> {
+        let locations = Vec::from_iter(self.files.borrow().values().map(|it| it.location.clone()));
+        let task = spawn_blocking(move || locations.iter().try_for_each(|it| it.check_path()));
+        Box::pin(async { task.await? })
     }
 }
 

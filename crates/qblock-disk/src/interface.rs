@@ -36,8 +36,9 @@ pub trait Disk {
 
     /// Fails if a file that was opened is no longer the one at its path, so that no restart would
     /// find what is written to it.
-    fn check_paths(&self) -> io::Result<()> {
-        Ok(())
+    /// The call submits the check, which does not block this thread.
+    fn check_paths(&self) -> IoFuture<()> {
+        Box::pin(async { Ok(()) })
     }
 }
 

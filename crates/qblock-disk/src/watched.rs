@@ -41,7 +41,7 @@ impl Disk for WatchedDisk {
         self.disk.get_available_bytes()
     }
 
-    fn check_paths(&self) -> io::Result<()> {
+    fn check_paths(&self) -> IoFuture<()> {
         self.disk.check_paths()
     }
 }

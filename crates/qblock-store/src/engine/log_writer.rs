@@ -84,8 +84,9 @@ impl Engine {
             self.files.data.write_durably(mem::take(&mut extents), MAX_WRITES_PER_FRAME).await?;
         }
         extents.extend(frame_extents);
+        let path_check = self.disk.check_paths();
         self.files.data.write_durably(extents, MAX_WRITES_PER_FRAME).await?;
-        self.disk.check_paths()?;
+        path_check.await?;
         Ok((header, attachments))
     }
 }

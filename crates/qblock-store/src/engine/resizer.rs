@@ -76,11 +76,8 @@ impl Engine {
     }
 
     /// Returns the filesystem's free space, and applies it to the capacity unless a file is changing
-    /// its length. Takes the store out of service if its files were deleted.
+    /// its length.
     pub fn probe_filesystem(&self) -> Option<u64> {
-        if let error @ Err(_) = self.disk.check_paths() {
-            self.check_io("check of the file paths", error).ok()?;
-        }
         let available_bytes = self.disk.get_available_bytes().ok()?;
         if self.resize_lock.try_lock().is_ok() {
             self.update_state(|state| state.set_filesystem_available_bytes(available_bytes));
