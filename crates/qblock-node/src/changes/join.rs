@@ -1,7 +1,7 @@
 //! The joining node's side of a replica set change: steps 1 to 4 for one batch of groups.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::mem;
 
@@ -10,7 +10,7 @@ use qblock_protocol::message::change::{ChangeId, ExtendChanges, Offer};
 use qblock_protocol::message::control::{BeginChanges, ChangeRefusal, ChangeRequest, ControlError};
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::message::session::Hello;
-use qblock_protocol::{BlockKey, FailureDomains, GroupEntry, GroupId, Member, NodeId};
+use qblock_protocol::{BlockKey, FailureDomains, GroupEntry, GroupId, Member, NodeId, guard};
 use qblock_quorum::{CallError, ControllersUnavailable};
 use qblock_store::{DropError, Reservation, WriteError};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -22,7 +22,7 @@ use super::decision::{get_undecided_group, propose_abort, propose_activation, tr
 use super::earlier_copies::verify_local_copies;
 use super::outcome::record_outcomes;
 use crate::journal::Change;
-use crate::membership::report_position;
+use crate::membership::{report_position, store_source_positions};
 use crate::replica::Replica;
 
 /// Background passes are repeated, up to this count, until one copies few blocks. That keeps the
@@ -252,10 +252,9 @@ impl<'a> Join<'a> {
         let activation = async {
             let ready_ids = self.run_last_passes(change_ids).await;
             ready_ids.iter().for_each(|&(group_id, _)| replica.record_join_revision(group_id));
-            let (grants, ()) =
-                join(self.obtain_row_grants(&ready_ids), replica.log.wait_until_all_durable())
-                    .await;
-            if self.record_result(grants).is_some()
+            let steps =
+                try_join(self.obtain_row_grants(&ready_ids), self.report_copies(&ready_ids));
+            if self.record_result(steps.await).is_some()
                 && replica.identity.get_member() == Some(self.offer.change.joining)
             {
                 propose_activation(replica, &ready_ids).await;
@@ -280,13 +279,38 @@ impl<'a> Join<'a> {
 
     /// Returns the changes whose groups this node now holds in full.
     async fn run_last_passes(&self, change_ids: &[ChangeId]) -> Vec<ChangeId> {
-        let catch_ups = change_ids.iter().filter_map(|&change_id @ (group_id, _)| {
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
+        for &change_id @ (group_id, _) in change_ids {
             let group = get_undecided_group(self.replica, change_id);
-            let group = self.record_result(group.ok_or(JoinError::GroupChanged(group_id)))?;
-            Some(CatchUp::new(self, group_id, group))
+            if let Some(group) = self.record_result(group.ok_or(JoinError::GroupChanged(group_id)))
+            {
+                let catch_up = CatchUp::new(self, group_id, group);
+                batches.entry(catch_up.sources).or_default().push(catch_up);
+            }
+        }
+        let batches = batches.into_iter().map(async |(sources, catch_ups)| {
+            if guard!("R9.change-stores-source-positions") {
+                let group_ids = catch_ups.iter().map(|catch_up| catch_up.header.group_id);
+                let result = store_source_positions(self.replica, sources, group_ids).await;
+                self.record_result(result.map_err(JoinError::MemberUnavailable))?;
+            }
+            Some(catch_ups)
         });
+        let catch_ups = join_all(batches).await.into_iter().flatten().flatten();
         let passes = CatchUp::run_passes(catch_ups.collect()).await.into_iter();
         passes.map(|(CatchUp { header, .. }, _)| (header.group_id, header.group_epoch)).collect()
+    }
+
+    /// Makes the copies durable, and has the remaining members store a position that covers them (R9).
+    async fn report_copies(&self, change_ids: &[ChangeId]) -> Result<(), JoinError> {
+        self.replica.log.wait_until_all_durable().await;
+        self.replica.log.wait_until_positions_durable().await;
+        let reports = self.list_voters(change_ids).into_iter().map(async |voter| {
+            let is_stored = !guard!("R9.change-stores-joining-position")
+                || report_position(self.replica, voter.node_id).await == Some(voter);
+            is_stored.then_some(()).ok_or(JoinError::MemberUnavailable(voter.node_id))
+        });
+        join_all(reports).await.into_iter().collect()
     }
 
     /// Replaces any grant from an earlier partnership, whose rows are no longer kept free (R16).

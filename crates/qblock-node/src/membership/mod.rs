@@ -10,6 +10,7 @@ mod positions;
 mod probe;
 mod removal;
 mod reports;
+mod source_positions;
 mod unverified_copies;
 
 use std::rc::Rc;
@@ -36,6 +37,7 @@ pub(crate) use self::positions::store_position;
 pub(crate) use self::probe::check_for_duplicate;
 pub(crate) use self::removal::wait_for_removal;
 pub(crate) use self::reports::{get_position_for, report_position, run_position_reports};
+pub(crate) use self::source_positions::store_source_positions;
 pub(crate) use self::unverified_copies::{drop_cached_copies, is_copy_trusted};
 use crate::partners::list_partners;
 use crate::replica::Replica;
@@ -63,6 +65,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(replica, adoption::handle_list_recent_entries))
         .route(bind_handler(replica, positions::handle_store_positions))
         .route(bind_handler(replica, positions::handle_report_position))
+        .route(bind_handler(replica, source_positions::handle_fetch_position))
         .route(bind_handler(replica, confirmation::handle_confirm_start))
 }
 

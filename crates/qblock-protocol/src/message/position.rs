@@ -8,12 +8,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::session::{LogPosition, Witness};
-use crate::{HistoryId, NodeId, Revision, define_methods};
+use crate::{HistoryId, NodeId, Revision, StateUpdate, define_methods};
 
 define_methods! {
     270: StorePositions => Vec<bool>, [Admin, Node, Gateway];
     271: ReportPosition => Option<PositionReceipt>, [Node];
     272: ConfirmStart => bool, [Admin];
+    273: FetchPosition => Option<ReportPosition>, [Node];
 }
 
 pub const MAX_WITNESS_COUNT: usize = 3;
@@ -91,6 +92,12 @@ pub struct ReportPosition {
     pub boots: Vec<LogPosition>,
     /// The sender's `NodeEntry::witness_revision` if it is confirmed and the receiver is in that list.
     pub witness_revision: Option<Revision>,
+}
+
+/// Sent by a joining node to a remaining member, whose reply covers `update` and all its earlier votes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchPosition {
+    pub update: StateUpdate,
 }
 
 /// What one node stores about another.
