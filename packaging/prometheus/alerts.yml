@@ -13,6 +13,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Blocks of {{ $value }} volumes give EIO because writes may be lost. See `qblock loss list`.
+      - alert: QblockNodeUnconfirmed
+        expr: qblock_node_unconfirmed_groups > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Node {{ $labels.node }} has rebooted and does not vote in {{ $value }} groups. Start the partners that `qblock status` names, or run `qblock node confirm` if {{ $labels.host }} was not restored.
       - alert: QblockFull
         expr: qblock_health{health="full"} == 1
         labels: { severity: critical }

@@ -219,7 +219,9 @@ impl<T> Votes<T> {
             Some(_)
                 if matches!(
                     self.last_error,
-                    Some(CallError::Refused(VoteError::FloorOutOfSpace))
+                    Some(CallError::Refused(
+                        VoteError::FloorOutOfSpace | VoteError::Unconfirmed { .. }
+                    ))
                 ) => {}
             Some((_, Err(error))) => self.last_error = Some(error),
             None if self.count_requests() == 0 => {}

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use qblock_protocol::{
-    ClusterState, Member, NodeEntry, QUORUM_SIZE, STRIPE_BYTES, StripeIndex, VolumeEntry,
-    compute_group_id,
+    ClusterState, GroupEntry, Member, NodeEntry, QUORUM_SIZE, STRIPE_BYTES, StripeIndex,
+    VolumeEntry, compute_group_id,
 };
 use serde::Serialize;
 
@@ -25,15 +25,19 @@ pub struct Availability {
 }
 
 impl Availability {
-    /// Counts a member as available if it is the current incarnation of a node that `is_serving`.
-    pub fn compute(state: &ClusterState, is_serving: impl Fn(&NodeEntry) -> bool) -> Self {
-        let is_available = |member: &Member| {
-            let node = state.get_node(member.node_id);
-            node.is_some_and(|node| node.to_member() == *member && is_serving(node))
-        };
+    /// Counts a member as available if it is the current incarnation of a node that `is_serving`
+    /// its group.
+    pub fn compute(
+        state: &ClusterState,
+        is_serving: impl Fn(&NodeEntry, &GroupEntry) -> bool,
+    ) -> Self {
         let mut availability = Self::default();
         let (mut is_group_unavailable, mut is_group_degraded) = (Vec::new(), Vec::new());
         for (_, group) in state.iter_groups() {
+            let is_available = |member: &Member| {
+                let node = state.get_node(member.node_id);
+                node.is_some_and(|node| node.to_member() == *member && is_serving(node, group))
+            };
             let is_unavailable = group.iter_voters().filter(is_available).count() < QUORUM_SIZE;
             let missing_count = group.members.iter().filter(|member| !is_available(member)).count();
             let is_degraded = missing_count > 0 && !is_unavailable;

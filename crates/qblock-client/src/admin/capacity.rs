@@ -50,7 +50,10 @@ fn sum_node_bytes(
     let are_racks_distinct = FailureDomains::new(state).are_racks_distinct();
     let mut domain_bytes = BTreeMap::<_, u64>::new();
     for NodeSummary { state, rack, host, space, .. } in &status.nodes {
-        if matches!(state, NodeState::Up | NodeState::Joining | NodeState::Down) {
+        if matches!(
+            state,
+            NodeState::Up | NodeState::Joining | NodeState::Unconfirmed | NodeState::Down
+        ) {
             if space.capacity_bytes == 0 {
                 return None;
             }

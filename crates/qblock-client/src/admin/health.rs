@@ -45,6 +45,7 @@ impl fmt::Display for Health {
 pub(super) fn assess_health(status: &mut Status, state: &ClusterState) {
     let findings = [
         (Health::Unavailable, explain_unavailability(status).into_iter().collect()),
+        (Health::Degraded, explain_confirmation_wait(status).into_iter().collect()),
         (Health::Full, explain_fullness(status, state).into_iter().collect()),
         (Health::Degraded, explain_degradation(status, state)),
     ];
@@ -76,6 +77,18 @@ fn explain_unavailability(status: &Status) -> Option<String> {
             status.group_count
         )
     })
+}
+
+fn explain_confirmation_wait(status: &Status) -> Option<String> {
+    let nodes = || status.nodes.iter().filter(|node| node.state == NodeState::Unconfirmed);
+    let awaited_names = BTreeSet::from_iter(nodes().flat_map(|node| &node.awaited_partners));
+    Some(format!(
+        "rebooted nodes that do not vote in some groups until their start is confirmed: {}; start {}, \
+         or run `qblock node confirm NODE... --yes` for the rebooted nodes if their machines were \
+         not restored from an image",
+        format_node_names(nodes())?,
+        format_names(awaited_names)?
+    ))
 }
 
 /// A node refuses new blocks for good when it is full and cannot relocate any of its groups.

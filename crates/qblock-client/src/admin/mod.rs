@@ -3,6 +3,7 @@
 mod access;
 mod availability;
 mod capacity;
+mod confirmation;
 mod copies;
 mod coverage;
 mod deletion;
@@ -97,6 +98,11 @@ pub enum AdminError {
         /// The gateways that are locked after the first step of a forced revert.
         locked_names: Vec<String>,
     },
+    #[error(
+        "{}; any other named node is confirmed, and `qblock status` lists those that still wait",
+        .causes.join("; ")
+    )]
+    NodesNotConfirmed { causes: Vec<String> },
     #[error(
         "block_index={block_index} is out of range: the volume has {block_count} blocks of 64 KiB"
     )]

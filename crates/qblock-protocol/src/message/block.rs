@@ -108,8 +108,9 @@ pub enum VoteError {
     /// Like `Abstained`. The names are those of the node and of the partners that have not replied.
     #[error(
         "{name} has rebooted and does not vote until it has compared its log with {}; if that \
-         cannot happen and its machine was not restored, run `qblock node confirm {name} --yes`",
-        awaited_names.join(" and ")
+         cannot happen and its machine was not restored, run `qblock node confirm {} --yes`",
+        awaited_names.join(" and "),
+        shell_words::quote(name)
     )]
     Unconfirmed { name: String, awaited_names: Vec<String> },
 }

@@ -33,6 +33,14 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         node: String,
     },
+    /// Let rebooted nodes vote although a partner is down, if their machines were not restored
+    Confirm {
+        #[arg(required = true, value_name = "NODE", value_parser = parse_name)]
+        nodes: Vec<String>,
+        /// State that none of the machines was restored from an image. Without it, nothing is changed
+        #[arg(long)]
+        yes: bool,
+    },
     /// Remove drained or failed nodes for good, and revoke their certificates
     Remove {
         #[arg(required = true, value_name = "NODE", value_parser = parse_name)]
@@ -64,11 +72,22 @@ impl Command {
             Self::CancelDrain { node } => {
                 (NodeCommand::CancelDrain, format!("Returned {node:?} to service."), node)
             }
+            Self::Confirm { nodes, yes } => return confirm_nodes(options, nodes, yes).await,
             Self::Remove { nodes, force } => return remove_nodes(options, nodes, force).await,
         };
         options.connect_admin()?.change_node(&node, command).await?;
         options.output.print_confirmation(confirmation)
     }
+}
+
+async fn confirm_nodes(options: &GlobalOptions, names: Vec<String>, yes: bool) -> Result<()> {
+    ensure!(
+        yes,
+        "nothing was changed; pass --yes if none of these machines was restored from an image, \
+         snapshot or backup, because a restored one would then return old data"
+    );
+    options.connect_admin()?.confirm_nodes(&names).await?;
+    options.output.print_confirmation(format!("Confirmed the current start of {names:?}."))
 }
 
 async fn remove_nodes(options: &GlobalOptions, names: Vec<String>, is_forced: bool) -> Result<()> {

@@ -14,7 +14,7 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::message::inspect::{GetNodeReport, ProbeNode};
 use qblock_protocol::message::link::{GetLinkStatus, LinkStatus, PROBE_BYTES};
-use qblock_protocol::{BLOCK_BYTES, ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
+use qblock_protocol::{BLOCK_BYTES, ClusterState, Liveness, Member, NodeEntry, NodeId, NodeMode};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -90,6 +90,8 @@ pub enum NodeState {
     Up,
     /// Running, but not yet voting in all its groups.
     Joining,
+    /// Rebooted, and not voting in the groups of a partner that has not compared its log (R9).
+    Unconfirmed,
     Draining,
     /// Belongs to no group, and can be removed.
     Drained,
@@ -103,7 +105,7 @@ pub enum NodeState {
 
 impl NodeState {
     pub fn is_running(self) -> bool {
-        self.is_voting() || self == Self::Joining
+        self.is_voting() || matches!(self, Self::Joining | Self::Unconfirmed)
     }
 
     /// Returns whether the node votes in all its groups.
@@ -158,6 +160,14 @@ pub struct NodeSummary {
     pub may_have_missed_writes: bool,
     /// Whether the latest write of the file `witness` in its credentials directory failed.
     pub has_witness_file_failed: bool,
+    /// The nodes that store its log position, besides its partners.
+    pub witnesses: Vec<String>,
+    /// Groups in which the node does not vote until its start is confirmed.
+    pub unconfirmed_group_count: u64,
+    /// The members of those groups whose reply would confirm it.
+    pub awaited_partners: Vec<String>,
+    #[serde(skip)]
+    awaited_partner_ids: Vec<NodeId>,
     /// Whether the node runs under the incarnation that the map has for it.
     #[serde(skip)]
     has_incarnation: bool,
@@ -267,7 +277,7 @@ impl Admin {
         status: &Status,
         is_stopped: impl Fn(&NodeEntry) -> bool,
     ) -> Availability {
-        Availability::compute(&self.cluster.state(), |node| {
+        Availability::compute(&self.cluster.state(), |node, _| {
             !is_stopped(node)
                 && status.find_node(node.node_id).is_some_and(|summary| summary.state.is_voting())
         })
@@ -303,6 +313,7 @@ impl Status {
                 let memberships = memberships.get(&node.node_id).copied().unwrap_or_default();
                 let is_unreachable = unreachable_ids.contains(&node.node_id);
                 summarize_node(
+                    state,
                     node,
                     memberships,
                     reports.remove(&node.node_id),
@@ -325,9 +336,13 @@ impl Status {
         self.volume_count = state.iter_volumes().count();
         let volumes = state.iter_volumes().filter(|volume| !volume.losses.is_empty());
         self.volumes_with_losses = volumes.map(|volume| volume.name.clone()).collect();
-        self.availability = Availability::compute(state, |node| {
-            self.find_node(node.node_id)
-                .is_some_and(|summary| summary.state.is_running() && summary.has_incarnation)
+        self.availability = Availability::compute(state, |node, group| {
+            self.find_node(node.node_id).is_some_and(|summary| {
+                let is_awaited = |it: &Member| summary.awaited_partner_ids.contains(&it.node_id);
+                summary.state.is_running()
+                    && summary.has_incarnation
+                    && !group.members.iter().any(is_awaited)
+            })
         });
         self.capacity = Capacity::compute(&self, state);
         self.forecast = Forecast::compute(&self);
@@ -362,6 +377,7 @@ fn count_memberships(state: &ClusterState) -> BTreeMap<NodeId, Memberships> {
 }
 
 fn summarize_node(
+    cluster_state: &ClusterState,
     node: &NodeEntry,
     memberships: Memberships,
     report: Option<NodeReport>,
@@ -382,11 +398,17 @@ fn summarize_node(
         _ if is_silent && node.liveness == Liveness::Dead => NodeState::Dead,
         _ if is_silent => NodeState::Down,
         NodeMode::Draining if memberships.group_count == 0 => NodeState::Drained,
+        _ if report.as_ref().is_some_and(|it| it.unconfirmed_group_count > 0) => {
+            NodeState::Unconfirmed
+        }
         _ if !is_voting || memberships.has_earlier_incarnation => NodeState::Joining,
         NodeMode::Draining => NodeState::Draining,
         NodeMode::Active => NodeState::Up,
     };
     let report = report.unwrap_or_default();
+    let list_names = |node_ids: &[NodeId]| {
+        node_ids.iter().filter_map(|&id| Some(cluster_state.get_node(id)?.name.clone())).collect()
+    };
     NodeSummary {
         name: node.name.clone(),
         node_id: node.node_id,
@@ -412,6 +434,10 @@ fn summarize_node(
         is_unreachable,
         may_have_missed_writes: report.may_have_missed_writes,
         has_witness_file_failed: report.has_witness_file_failed,
+        witnesses: list_names(&node.witness_ids),
+        unconfirmed_group_count: report.unconfirmed_group_count,
+        awaited_partners: list_names(&report.awaited_partner_ids),
+        awaited_partner_ids: report.awaited_partner_ids,
         has_incarnation,
     }
 }

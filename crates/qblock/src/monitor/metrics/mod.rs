@@ -109,6 +109,8 @@ impl Metrics {
             return;
         }
         add_gauge("node_voting", "1 if it votes in all its groups", node.state.is_voting().into());
+        let group_count = node.unconfirmed_group_count;
+        add_gauge("node_unconfirmed_groups", "Groups that await its confirmation", group_count);
         add_gauge("node_quota_bytes", "Most bytes that the node stores", node.quota_bytes);
         add_gauge("node_capacity_bytes", "Size of the usable slots", space.capacity_bytes);
         add_gauge("node_file_bytes", "Size of the node's files", space.file_bytes);
