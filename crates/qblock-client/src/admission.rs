@@ -16,8 +16,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::VolumeError;
 use crate::block_range::get_touched_indexes;
+use crate::handle::HandleState;
 use crate::read::Reader;
-use crate::request_stamp::HandleState;
 use crate::started_requests::StartedRequests;
 use crate::volume_state::VolumeState;
 
@@ -260,7 +260,7 @@ impl VolumeState {
             Ok(permit) => return Ok(permit),
             Err(position) => position,
         };
-        let is_abandoned = || handle.is_abandoned.get();
+        let is_abandoned = || handle.is_abandoned();
         // Boxed to keep the future of the common case small.
         let permit = Box::pin(self.wait_for_admission(position, is_abandoned)).await;
         if is_abandoned() && self.get_limits() != VolumeLimits::default() {

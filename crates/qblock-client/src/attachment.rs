@@ -1,25 +1,24 @@
-//! Taking, renewing and ending the attachment under which a client writes to a volume.
-
-mod reattach;
+//! Taking, renewing and ending the attach epoch under which a client writes to a volume.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    Attach, AttachReply, ControlError, Detach, Reattach, RenewAttachment,
+    AttachReply, AttachWriter, ControlError, Detach, RenewAttachment,
 };
-use qblock_protocol::{AttachEpoch, LayerId, Version};
+use qblock_protocol::{
+    AccessRefusal, AttachEpoch, AttachmentId, LayerId, Revision, Version, VolumeEntry, guard,
+};
 use qblock_quorum::{FailurePeriod, RetryDeadline};
-use tokio::sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use tokio::sync::{Mutex, Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::reattach::ReattachState;
+use crate::entry_push::push_to_any_group;
 use crate::pending_set::PendingSet;
-use crate::session::fetch_latest_state;
+use crate::state_lookup::fetch_latest_state;
 use crate::volume_state::VolumeState;
+use crate::write_permission::WritePermission;
 use crate::{RequestStamp, VolumeError};
 
 /// Time for which closing a volume waits for third members, and again for commit marks.
@@ -29,8 +28,6 @@ const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time after a failed drain in which the controllers' repeated request is refused without another.
 const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(3);
-/// Time after which a leader that answers lookups counts as unable to commit.
-pub(crate) const COMMIT_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// No holder reaches this sequence.
 const FIRST_COPY_SEQUENCE: u64 = 1 << 48;
 
@@ -74,17 +71,20 @@ pub(crate) struct AttachmentState {
     attach_lock: Mutex<()>,
     /// The attempts to attach since the controllers last answered one.
     unanswered_period: Cell<Option<FailurePeriod>>,
-    pub reattach: ReattachState,
-    /// Whether the volume was opened under an attachment that had outlasted its writers. The guest can
-    /// have run elsewhere in that time, without the controllers' knowledge.
-    pub is_reattach_required: Cell<bool>,
-    /// Replaces `is_reattach_required` for an open without a leader, so that no write waits for one.
-    pub is_reattach_deferred: Cell<bool>,
-    /// Whether a handle was opened without the leader, and no report has included it. That report can
-    /// make it stale, and so must precede an `Attach`.
-    pub has_unreported_handle: Cell<bool>,
-    /// The argument of `Volume::defer_attach`.
-    pub is_attach_permitted: RefCell<Option<Arc<AtomicBool>>>,
+    /// The entries up to this attach epoch are stored by a majority of every group (W8).
+    pushed_epoch: Cell<AttachEpoch>,
+    /// Counts the attachments of a multi-attach volume that were fenced and followed by another writer's.
+    pub takeover_count: Cell<u64>,
+    /// One for each handle that was opened as `NAME/ID`.
+    pub open_ids: RefCell<Vec<AttachmentId>>,
+    /// Notified when one of `open_ids` has been revoked.
+    pub id_revoked: Notify,
+}
+
+impl AttachmentState {
+    pub fn get_latest(&self) -> Option<Rc<Attachment>> {
+        self.latest.borrow().clone()
+    }
 }
 
 /// What follows the end of an attachment.
@@ -94,8 +94,6 @@ pub(crate) enum DetachMode {
     Release,
     /// Like `Release`, at the controllers' request for another client.
     HandOver,
-    /// The client takes the next attachment, for a new writer. Fails unless the leader can commit.
-    Reattach,
     /// The attachment continues if the volume is open.
     ReleaseIfClosed,
     /// The client takes the next attachment if the volume is open.
@@ -105,7 +103,7 @@ pub(crate) enum DetachMode {
 impl VolumeState {
     /// Returns the attachment, unless the cached state shows that it has ended.
     pub fn get_attachment(&self) -> Option<Rc<Attachment>> {
-        self.attachment.latest.borrow().clone().filter(|latest| self.is_epoch_current(latest.epoch))
+        self.attachment.get_latest().filter(|latest| self.is_epoch_current(latest.epoch))
     }
 
     pub fn is_epoch_current(&self, attach_epoch: AttachEpoch) -> bool {
@@ -143,24 +141,91 @@ impl VolumeState {
         &self,
         stamps: &[&RequestStamp],
     ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
-        self.refresh_after_pause().await;
-        self.refresh_lock().await;
-        loop {
-            let guard = self.attachment.drain_lock.read().await;
-            self.check_stamps(stamps)?;
-            let attachment = match self.get_attachment() {
-                Some(attachment) => attachment,
-                // Boxed to keep the future of the common case small.
-                None => {
-                    Box::pin(self.attach_within_timeout(stamps, || self.request_attachment(stamps)))
-                        .await?
-                }
-            };
-            if !stamps.iter().any(|stamp| self.is_new_writer(&stamp.handle)) {
-                return Ok((attachment, guard));
+        let guard = self.attachment.drain_lock.read().await;
+        let attachment = match self.find_admitted_attachment(stamps) {
+            Some(attachment) => attachment,
+            // Boxed to keep the future of the common case small.
+            None => Box::pin(self.admit_requests(stamps)).await?,
+        };
+        Ok((attachment, guard))
+    }
+
+    async fn admit_requests(
+        &self,
+        stamps: &[&RequestStamp],
+    ) -> Result<Rc<Attachment>, VolumeError> {
+        match self.check_permission(stamps) {
+            Ok(WritePermission::Granted(attachment)) => return Ok(attachment),
+            Ok(WritePermission::NeedsAttach(_)) => {}
+            // A command can lift these refusals, and the cached entry can lack it.
+            Err(VolumeError::Refused(ControlError::AccessRefused(
+                AccessRefusal::HandedOver { .. }
+                | AccessRefusal::OtherGateway { .. }
+                | AccessRefusal::GatewayNotPermitted { .. },
+            ))) => {
+                self.context.fetch_leader_state().await;
+                self.check_permission(stamps)?;
             }
-            drop(guard);
-            Box::pin(self.check_new_writers(stamps)).await?;
+            Err(error) => return Err(error),
+        }
+        self.attach_within_timeout(stamps, || self.request_attachment(stamps)).await
+    }
+
+    /// Applies a change of the cached catalog to the handles that are idle.
+    pub fn observe_catalog(&self) {
+        if self.attachment.open_ids.borrow().iter().any(|&id| self.check_attachment_id(id).is_err())
+        {
+            self.attachment.id_revoked.notify_waiters();
+        }
+        if let Ok(entry) = self.context.get_volume(self.volume_id) {
+            self.observe_takeover(&entry);
+        }
+    }
+
+    /// Fails if the ID has been revoked, which is final (W1).
+    pub fn check_attachment_id(&self, attachment_id: AttachmentId) -> Result<(), VolumeError> {
+        if self
+            .context
+            .get_volume(self.volume_id)
+            .is_ok_and(|entry| entry.find_attachment(attachment_id).is_some())
+        {
+            return Ok(());
+        }
+        let refusal =
+            AccessRefusal::AttachmentRevoked { name: self.get_current_name(), attachment_id };
+        Err(ControlError::AccessRefused(refusal).into())
+    }
+
+    /// The writers of a multi-attach volume displace no claim. But the requests that have waited through
+    /// a fence of their own client must not follow another writer's.
+    pub fn observe_takeover(&self, entry: &VolumeEntry) {
+        let is_taken_over = |latest: &mut Rc<Attachment>| {
+            guard!("W3.multi-attach-fence-fails-waiting-writes")
+                && entry.is_multi_attach
+                && entry.writer_epoch > latest.epoch
+                && entry.holder.as_ref() != Some(&self.context.holder)
+        };
+        if self.attachment.latest.borrow_mut().take_if(is_taken_over).is_some() {
+            self.attachment.takeover_count.update(|count| count + 1);
+        }
+    }
+
+    /// Has the nodes refuse the writes of a holder that was fenced, unless they are known to (W8).
+    pub async fn push_fence(&self) {
+        let Ok(entry) = self.context.get_volume(self.volume_id) else { return };
+        let pushed_epoch = &self.attachment.pushed_epoch;
+        if !guard!("W8.push-fence")
+            || entry.unclean_epoch.is_none_or(|epoch| epoch < pushed_epoch.get())
+        {
+            return;
+        }
+        if self.context.push_fence(self.volume_id).await {
+            pushed_epoch.update(|epoch| epoch.max(entry.attach_epoch));
+        } else {
+            tracing::warn!(
+                volume = self.name,
+                "a group has not stored the fence; the first request there will"
+            );
         }
     }
 
@@ -194,68 +259,89 @@ impl VolumeState {
         let mut backoff = self.context.create_backoff(self.context.compute_deadline());
         let period = &self.attachment.unanswered_period;
         loop {
-            self.check_stamps(stamps)?;
-            if let Some(attachment) = self.get_attachment() {
-                return Ok(attachment);
-            }
+            let stamp = match self.check_permission(stamps)? {
+                WritePermission::Granted(attachment) => {
+                    period.take();
+                    return Ok(attachment);
+                }
+                WritePermission::NeedsAttach(stamp) => stamp,
+            };
             period.set(Some(FailurePeriod::add_attempt(period.get())));
-            if !self.is_attach_permitted() || self.attachment.has_unreported_handle.get() {
-                sleep(backoff.next_delay()).await;
-                continue;
-            }
-            match self.send_attach().await {
-                Err(
+            let is_reported = stamp.identity.as_claim().is_none_or(|claim| claim.is_reported());
+            let result = match stamp.handle.open_revision.get().filter(|_| is_reported) {
+                Some(open_revision) => self.send_attach(stamp, open_revision).await,
+                // The report can displace the claim.
+                None => Ok(self.context.report_claims().await),
+            };
+            match result {
+                Ok(true) => {}
+                Ok(false)
+                | Err(
                     VolumeError::ControllersUnavailable(_)
                     | VolumeError::Refused(ControlError::StateLost { .. }),
-                ) => {}
-                result => {
+                ) => {
+                    sleep(backoff.next_delay()).await;
+                }
+                Err(error) => {
                     period.take();
-                    result?;
+                    if matches!(error, VolumeError::Refused(ControlError::AccessRefused(_))) {
+                        // The entry decides whether an unlock admits the handle.
+                        self.context.fetch_leader_state().await;
+                        self.check_permission(stamps)?;
+                    }
+                    return Err(error);
                 }
             }
-            if self.get_attachment().is_none() {
-                sleep(backoff.next_delay()).await;
-            }
         }
     }
 
-    pub fn is_attach_permitted(&self) -> bool {
-        (self.attachment.is_attach_permitted.borrow().as_ref())
-            .is_none_or(|is_permitted| is_permitted.load(Ordering::Relaxed))
-    }
-
-    fn check_stamps(&self, stamps: &[&RequestStamp]) -> Result<(), VolumeError> {
-        stamps.iter().try_for_each(|stamp| self.check_stamp(stamp))
-    }
-
-    async fn send_attach(&self) -> Result<(), VolumeError> {
+    /// Returns whether the call has changed anything. It must directly follow `check_permission`.
+    async fn send_attach(
+        &self,
+        stamp: &RequestStamp,
+        open_revision: Revision,
+    ) -> Result<bool, VolumeError> {
+        let (entry, keeps_epoch) =
+            (self.context.get_volume(self.volume_id)?, self.get_attachment().is_some());
         // No write uses this epoch, and the controllers would wait for this client to release it.
-        if let Some(attach_epoch) = self.get_held_epoch() {
-            self.release_attachment(attach_epoch).await?;
+        if let Some(attach_epoch) = self.get_held_epoch().filter(|_| !keeps_epoch) {
+            self.send_detach(attach_epoch).await?;
+            return Ok(self.get_held_epoch().is_none());
         }
-        let request = Attach {
+        let request = AttachWriter {
             volume_id: self.volume_id,
             holder: self.context.holder.clone(),
-            expected_epoch: self.observe_entry()?.attach_epoch,
+            expected_epoch: entry.attach_epoch,
+            known_revision: entry.revision,
+            keeps_epoch,
+            writer_id: stamp.identity.get_writer_id(),
+            open_revision,
         };
-        let reply = self.context.cluster.call_controller(&request).await??;
-        self.install_attachment(reply, request.expected_epoch);
-        Ok(())
+        let AttachReply { attach_epoch, update, .. } =
+            self.context.cluster.call_controller(&request).await??;
+        self.context.cluster.merge_signed_state(update.clone());
+        let Some(attach_epoch) = attach_epoch else { return Ok(false) };
+        if keeps_epoch {
+            // The writes carry no new epoch, so they would not pass the displacement on to the nodes, from
+            // which the controllers can be rebuilt.
+            push_to_any_group(&self.context.cluster, update).await;
+        } else {
+            self.push_fence().await;
+            self.install_attachment(attach_epoch, request.expected_epoch);
+        }
+        let is_attached = self.get_attachment().is_some();
+        stamp.handle.is_writer.update(|is_writer| is_writer || is_attached);
+        Ok(is_attached)
     }
 
     /// Only an epoch above `previous_epoch` is certain to have no versions yet.
-    fn install_attachment(&self, reply: AttachReply, previous_epoch: AttachEpoch) {
-        self.context.cluster.merge_signed_state(reply.update);
-        if reply.has_other_users {
-            self.attachment.reattach.record_other_user();
-        }
+    fn install_attachment(&self, attach_epoch: AttachEpoch, previous_epoch: AttachEpoch) {
         if let Ok(entry) = self.context.get_volume(self.volume_id)
-            && reply.attach_epoch == Some(entry.attach_epoch)
+            && attach_epoch == entry.attach_epoch
             && entry.attach_epoch > previous_epoch
         {
             tracing::debug!(volume = self.name, attach_epoch = %entry.attach_epoch, "attached");
             self.context.counters.borrow_mut().attach_count += 1;
-            self.writer_history.record_attachment(&entry);
             self.attachment.latest.replace(Some(Rc::new(Attachment {
                 epoch: entry.attach_epoch,
                 layer_id: entry.head_layer_id,
@@ -279,7 +365,7 @@ impl VolumeState {
         if !is_required() {
             return Ok(());
         }
-        let _guard = match self.drain_writes(mode).await {
+        let _guard = match self.drain_writes().await {
             Err(_) if mode == DetachMode::HandOver && self.is_blocking_other_writers().await => {
                 return self.fence_attachment(attach_epoch).await;
             }
@@ -291,26 +377,18 @@ impl VolumeState {
         if is_continued && is_required() && !fetch_latest_state(&self.context.cluster).await {
             return Err(VolumeError::LeaderUnconfirmed);
         }
-        if mode == DetachMode::Reattach && is_required() && !self.probe_commit().await {
-            return Err(VolumeError::LeaderUnconfirmed);
-        }
         if !is_required() {
             return Ok(());
         }
         // The request can take effect even if the call fails, so no later write may use the epoch.
         self.attachment.latest.take();
-        if mode == DetachMode::Reattach
-            || (mode == DetachMode::HandOver && self.attachment.reattach.is_required())
-        {
-            return self.send_reattach(attach_epoch, false).await;
-        }
         if mode != DetachMode::RenewIfOpen || !self.is_open() {
-            self.writer_history.record_release();
-            return self.release_attachment(attach_epoch).await;
+            return self.send_detach(attach_epoch).await;
         }
         let request = RenewAttachment { detach: self.create_detach(attach_epoch) };
         let reply = self.context.cluster.call_controller(&request).await??;
-        self.install_attachment(reply, attach_epoch);
+        self.context.cluster.merge_signed_state(reply.update);
+        reply.attach_epoch.inspect(|&next_epoch| self.install_attachment(next_epoch, attach_epoch));
         Ok(())
     }
 
@@ -328,21 +406,8 @@ impl VolumeState {
         Ok(())
     }
 
-    /// Returns whether the leader commits a command. Nobody holds epoch 0, so its `Detach` has no effect.
-    pub async fn probe_commit(&self) -> bool {
-        fetch_latest_state(&self.context.cluster).await
-            && (timeout(COMMIT_PROBE_TIMEOUT, self.send_detach(AttachEpoch::ZERO)).await)
-                .is_ok_and(|result| result.is_ok())
-    }
-
     /// Waits for the running writes, and holds up the later ones until the guard is dropped.
-    ///
-    /// A `Reattach` keeps the head layer and the holder, so it does not wait for a divided discard. That
-    /// can need the blocks of a write which waits for the `Reattach`.
-    async fn drain_writes(
-        &self,
-        mode: DetachMode,
-    ) -> Result<RwLockWriteGuard<'_, ()>, VolumeError> {
+    async fn drain_writes(&self) -> Result<RwLockWriteGuard<'_, ()>, VolumeError> {
         let (AttachmentState { drain_lock, drain_deadline, .. }, now) =
             (&self.attachment, Instant::now());
         let deadline = drain_deadline.get().filter(|&deadline| now < deadline + DRAIN_RETRY_DELAY);
@@ -351,7 +416,7 @@ impl VolumeState {
         let divided_discards = &self.attachment.divided_discards;
         let acquire_lock = async {
             let mut guard = drain_lock.write().await;
-            while mode != DetachMode::Reattach && !divided_discards.is_empty() {
+            while !divided_discards.is_empty() {
                 drop(guard);
                 divided_discards.wait_for_earlier_operations().await;
                 guard = drain_lock.write().await;
@@ -362,34 +427,6 @@ impl VolumeState {
             .map_err(|_| VolumeError::DrainTimedOut { timeout: DRAIN_TIMEOUT })?;
         drain_deadline.take();
         Ok(guard)
-    }
-
-    /// Returns whether an `Attach` or `Reattach` has followed `attach_epoch`, and not only a fence or seal.
-    pub fn has_later_writer(&self, attach_epoch: AttachEpoch) -> bool {
-        self.context.get_volume(self.volume_id).is_ok_and(|entry| entry.writer_epoch > attach_epoch)
-    }
-
-    async fn release_attachment(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {
-        match self.attachment.reattach.is_required() {
-            true => self.send_reattach(attach_epoch, true).await,
-            false => self.send_detach(attach_epoch).await,
-        }
-    }
-
-    async fn send_reattach(
-        &self,
-        attach_epoch: AttachEpoch,
-        is_released: bool,
-    ) -> Result<(), VolumeError> {
-        let open_revision = self.attachment.reattach.open_revision.get();
-        let request =
-            Reattach { detach: self.create_detach(attach_epoch), is_released, open_revision };
-        let reply = self.context.cluster.call_controller(&request).await??;
-        self.install_attachment(reply, attach_epoch);
-        if self.has_later_writer(attach_epoch) {
-            self.attachment.reattach.clear_requirement();
-        }
-        Ok(())
     }
 
     async fn send_detach(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {

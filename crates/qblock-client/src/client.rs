@@ -1,28 +1,21 @@
 //! The entry point: finding and opening volumes.
 
 use std::rc::Rc;
-use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{ControlError, FenceSilentHolder};
 use qblock_protocol::{AttachEpoch, Holder, Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::task::spawn_local;
-use tokio::time::timeout;
 
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
-use crate::request_stamp::HandleState;
-use crate::session::{Session, add_open_target};
+use crate::session::Session;
 use crate::volume_state::VolumeState;
-use crate::{ClientConfig, ClientCounters, Volume, VolumeError};
+use crate::{ClaimStore, ClientConfig, ClientCounters, StoredClaim};
 
-/// Time after which an open does without a leader that replies but commits nothing. The session
-/// repeats the report.
-const OPEN_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// One session with a cluster. Clones share it, and it ends with the last clone and [`Volume`].
+/// One session with a cluster. Clones share it, and it ends with the last clone and
+/// [`Volume`](crate::Volume).
 #[derive(Clone)]
 pub struct Client {
     session: Rc<Session>,
@@ -51,57 +44,16 @@ impl Client {
         &self.session.context.cluster
     }
 
-    /// Opens the volume `NAME` or the read-only snapshot `NAME@SNAPSHOT`. It works without the
-    /// controllers, and takes no attachment.
-    ///
-    /// If another client holds the volume and does not answer, this waits a few seconds and fences it.
-    pub async fn open_volume(&self, export_name: &str) -> Result<Volume, VolumeError> {
-        let mut has_leader = self.session.fetch_leader_state().await;
-        loop {
-            let (entry, snapshot) = self.fetch_export(export_name, has_leader).await?;
-            if entry.is_incomplete {
-                return Err(ControlError::VolumeIncomplete { name: entry.name.clone() }.into());
-            }
-            let state = self.session.get_volume_state(&entry);
-            let is_retained =
-                state.get_held_epoch().is_some() && !(state.is_open() && state.has_writer());
-            let volume = Volume::new(self.clone(), Rc::clone(&state), &entry, snapshot.clone());
-            if has_leader {
-                let is_reported =
-                    timeout(OPEN_REPORT_TIMEOUT, self.report_open_volumes()).await.is_ok();
-                // Until the report was committed, nothing prevented a rename, revert or deletion.
-                has_leader = is_reported && self.session.fetch_leader_state().await;
-                let (latest, latest_snapshot) = self.find_export(export_name)?;
-                if (latest.volume_id, latest.revert_epoch, latest_snapshot)
-                    != (entry.volume_id, entry.revert_epoch, snapshot)
-                {
-                    continue;
-                }
-            }
-            if !has_leader {
-                volume.mark_name_unconfirmed(&entry.name);
-                self.session.announce_open().await;
-            }
-            if !volume.is_read_only() {
-                if is_retained && !entry.is_multi_attach {
-                    match has_leader {
-                        true => state.attachment.is_reattach_required.set(true),
-                        false => state.attachment.is_reattach_deferred.set(true),
-                    }
-                }
-                self.fence_silent_holder(&state).await;
-            }
-            return Ok(volume);
-        }
-    }
-
     /// Fences another session that holds the volume and is silent, so that none of its unfinished
     /// writes appears after a later read (R5). An `Attach` would exclude other writers, and end a
     /// live migration's source too early.
     ///
     /// Returns the epoch of the holder that it has checked.
-    pub(crate) async fn fence_silent_holder(&self, volume: &VolumeState) -> Option<AttachEpoch> {
-        if volume.get_attachment().is_none() && self.session.has_unchecked_pause() {
+    pub(crate) async fn fence_silent_holder(
+        &self,
+        volume: &Rc<VolumeState>,
+    ) -> Option<AttachEpoch> {
+        if volume.get_attachment().is_none() && self.context().has_unchecked_pause() {
             Box::pin(self.fetch_leader_state()).await;
         }
         let checked_epoch = volume.find_foreign_epoch()?;
@@ -113,7 +65,11 @@ impl Client {
                 biased;
                 () = self.session.wait_until_leader_unreachable() => {}
                 result = self.cluster().call_controller(&request) => match result {
-                    Ok(Ok(update)) => _ = self.cluster().merge_signed_state(update),
+                    Ok(Ok(update)) => {
+                        self.cluster().merge_signed_state(update);
+                        let volume = Rc::clone(volume);
+                        spawn_local(async move { volume.push_fence().await });
+                    }
                     Ok(Err(ControlError::VolumeInUse { .. })) => unchecked_epoch = None,
                     result => tracing::warn!(volume = volume.name, ?result, "cannot check the holder"),
                 },
@@ -127,31 +83,31 @@ impl Client {
 
     /// Returns whether the cached state now includes every command that completed before the call.
     pub async fn fetch_leader_state(&self) -> bool {
-        self.session.fetch_leader_state().await
+        self.context().fetch_leader_state().await
     }
 
-    /// Makes the controllers regard the volume as open beyond the end of this client, until a client
-    /// of the same name writes to it. A gateway calls this when it disconnects a guest.
-    pub fn retain_open_volume(&self, volume: &Volume) {
-        volume.retain_origin();
-        let target = volume.get_open_target();
-        add_open_target(
-            &mut self.session.retained_targets.borrow_mut(),
-            volume.volume_id(),
-            target,
-        );
-    }
-
-    pub(crate) fn add_undated_handle(&self, handle: &Rc<HandleState>) {
-        self.session.undated_handles.borrow_mut().push(Rc::downgrade(handle));
+    /// Gives a gateway's client its claim file, and the `claims` that an earlier process has left there.
+    /// It must directly follow [`Self::new`].
+    pub fn set_claim_store(&self, store: Box<dyn ClaimStore>, claims: Vec<StoredClaim>) {
+        self.context().set_claim_store(store, claims);
     }
 
     pub(crate) fn context(&self) -> &Rc<ClientContext> {
         &self.session.context
     }
 
-    pub(crate) async fn report_open_volumes(&self) {
-        self.session.report_open_volumes().await;
+    pub(crate) fn get_volume_state(&self, entry: &VolumeEntry) -> Rc<VolumeState> {
+        self.session.get_volume_state(entry)
+    }
+
+    pub(crate) async fn update_announcements(&self) {
+        self.session.update_announcements().await;
+    }
+
+    /// Waits until the controllers know which handles have been dropped, unless they have no leader. A
+    /// process that exits before that leaves its volumes open until `qblock volume unlock`.
+    pub async fn report_closed_volumes(&self) {
+        self.session.report_closed_volumes().await;
     }
 
     /// The name and session under which this client is known to the controllers.
@@ -159,22 +115,10 @@ impl Client {
         &self.session.context.holder
     }
 
-    /// Like [`Self::open_volume`], but also opens a volume whose import is unfinished.
-    pub async fn open_incomplete_volume(&self, name: &str) -> Result<Volume, VolumeError> {
-        let has_leader = self.session.fetch_leader_state().await;
-        let (entry, snapshot) = self.fetch_export(name, has_leader).await?;
-        let volume =
-            Volume::new(self.clone(), self.session.get_volume_state(&entry), &entry, snapshot);
-        if !has_leader {
-            volume.mark_name_unconfirmed(&entry.name);
-        }
-        Ok(volume)
-    }
-
     /// Returns the names that [`Self::open_volume`] accepts, from the cached catalog if the cluster
     /// is unreachable.
     pub async fn list_exports(&self) -> Vec<String> {
-        if !self.session.fetch_leader_state().await
+        if !self.context().fetch_leader_state().await
             && let Err(error) = self.cluster().refresh_state_from_all().await
         {
             tracing::warn!(%error, "listing the cached catalog");
@@ -190,17 +134,21 @@ impl Client {
         names
     }
 
-    /// Returns whether this client holds the volume's attachment, which can outlast its handles.
-    pub fn is_attached(&self, volume_id: VolumeId) -> bool {
+    /// Returns whether this client has a claim on `volume_name` in memory, or holds the attach epoch of
+    /// `volume_id`. Both can outlast the handles.
+    pub fn is_using_volume(&self, volume_name: &str, volume_id: Option<VolumeId>) -> bool {
         let volumes = self.session.volumes.borrow();
-        volumes.get(&volume_id).is_some_and(|volume| volume.get_held_epoch().is_some())
+        self.context().claims.contains_name(volume_name)
+            || volume_id
+                .and_then(|id| volumes.get(&id))
+                .is_some_and(|volume| volume.get_held_epoch().is_some())
     }
 
     /// Finishes the earlier writes and ends all attachments, for use before the process exits.
     pub async fn detach_volumes(&self) {
         let volumes: Vec<_> = self.session.volumes.borrow().values().cloned().collect();
         join_all(volumes.iter().map(|volume| volume.flush_and_detach(DetachMode::Release))).await;
-        self.report_open_volumes().await;
+        self.report_closed_volumes().await;
     }
 
     pub fn get_counters(&self) -> ClientCounters {
@@ -215,52 +163,5 @@ impl Client {
             .map(|volume| (volume.get_current_name(), *volume.counters.borrow()))
             .collect();
         ClientCounters { volumes, ..self.session.context.counters.borrow().clone() }
-    }
-
-    /// Looks up a name in the state from the leader, else in that of all reachable processes.
-    async fn fetch_export(
-        &self,
-        export_name: &str,
-        has_leader: bool,
-    ) -> Result<(Arc<VolumeEntry>, Option<Snapshot>), VolumeError> {
-        if !has_leader {
-            let result = self.cluster().refresh_state_from_all().await;
-            // If nobody replies, a cached entry lets a guest wait for a quorum.
-            let is_found =
-                || self.find_export(export_name).is_ok_and(|(entry, _)| !entry.is_incomplete);
-            if !is_found() {
-                result.map_err(VolumeError::ClusterUnreachable)?;
-                self.cluster().refresh_state_until(is_found).await;
-                // Only the leader's state shows that a name does not exist.
-                if !is_found()
-                    && !self.session.fetch_leader_state().await
-                    && self.find_export(export_name).is_err()
-                {
-                    return Err(VolumeError::NameUnconfirmed { name: export_name.into() });
-                }
-            }
-        }
-        Ok(self.find_export(export_name)?)
-    }
-
-    fn find_export(
-        &self,
-        export_name: &str,
-    ) -> Result<(Arc<VolumeEntry>, Option<Snapshot>), ControlError> {
-        let (name, snapshot_name) = export_name.split_once('@').unzip();
-        let name = name.unwrap_or(export_name);
-        let entry = (self.cluster().state().find_volume(name).cloned())
-            .ok_or_else(|| ControlError::VolumeNotFound { name: name.to_owned() })?;
-        if entry.is_deleting() {
-            return Err(ControlError::BeingDeleted { name: name.to_owned() });
-        }
-        let find_snapshot = |snapshot_name: &str| {
-            entry.find_snapshot(snapshot_name).cloned().ok_or_else(|| {
-                let (name, snapshot_name) = (name.to_owned(), snapshot_name.to_owned());
-                ControlError::SnapshotNotFound { name, snapshot_name }
-            })
-        };
-        let snapshot = snapshot_name.map(find_snapshot).transpose()?;
-        Ok((entry, snapshot))
     }
 }

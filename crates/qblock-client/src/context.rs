@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use qblock_protocol::{Holder, VolumeEntry, VolumeId};
 use qblock_quorum::{Backoff, Cluster, QuorumError};
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::claim::ClaimTable;
 use crate::completion::WriteRunner;
+use crate::entry_push::FencePushes;
 use crate::leader_contact::LeaderContact;
 use crate::read::{ListingLimit, ReadCache};
+use crate::state_lookup::StateLookups;
 use crate::write::{NodeSpaces, VersionCache};
 use crate::{ClientConfig, ClientCounters};
 
@@ -20,8 +22,9 @@ pub(crate) struct ClientContext {
     pub config: ClientConfig,
     pub holder: Holder,
     pub leader_contact: LeaderContact,
-    /// Notified when the controllers' record of the open volumes may be outdated.
-    pub open_volumes_changed: Notify,
+    pub lookups: StateLookups,
+    pub claims: ClaimTable,
+    pub fence_pushes: FencePushes,
     pub write_runner: WriteRunner,
     pub listing_limit: ListingLimit,
     pub spaces: Rc<NodeSpaces>,
@@ -36,7 +39,9 @@ impl ClientContext {
         Rc::new(Self {
             holder: Holder { name: config.name.clone(), session_id },
             leader_contact: LeaderContact::new(),
-            open_volumes_changed: Notify::new(),
+            lookups: StateLookups::default(),
+            claims: ClaimTable::default(),
+            fence_pushes: FencePushes::default(),
             write_runner: WriteRunner::new(),
             listing_limit: ListingLimit::default(),
             spaces: NodeSpaces::new(Rc::clone(&cluster), &config, session_id),

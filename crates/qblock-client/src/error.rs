@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use qblock_protocol::AttachEpoch;
 use qblock_protocol::message::block::Shortage;
 use qblock_protocol::message::control::ControlError;
+use qblock_protocol::{AttachEpoch, InvalidAttachmentId};
 use qblock_quorum::{CallError, ControllersUnavailable, QuorumError};
 
 use crate::MAX_REQUEST_BYTES;
@@ -37,13 +37,13 @@ pub enum VolumeError {
     #[error("a snapshot is read-only; create a writable copy with `qblock volume clone`")]
     ReadOnly,
     #[error(
-        "the volume was reverted, detached by force or taken over by another client after it was \
-         opened; open it again"
+        "the export name {name:?} is invalid: {source}; use the name that `qblock volume attach` printed"
     )]
+    InvalidExportName { name: String, source: InvalidAttachmentId },
+    #[error("the volume was transferred to this client after it was opened; open it again")]
     StaleHandle,
     #[error(
-        "the volume was locked, detached by force or attached by another client while the request \
-         waited, or its connection closed{}",
+        "the request's connection has closed, or another client took the volume over while it waited{}",
         .holder_name.as_ref().map(|name| format!("; {name:?} holds it")).unwrap_or_default()
     )]
     StaleRequest { holder_name: Option<String> },
@@ -57,7 +57,9 @@ pub enum VolumeError {
          with `qblock pool set`"
     )]
     PoolFull { pool_name: String, used_bytes: u64, quota_bytes: u64 },
-    #[error("no controller or node supplied the cluster state: {0}; is the cluster running?")]
+    #[error(
+        "no controller or node supplied the cluster state, or no group has a majority: {0}; is the cluster running?"
+    )]
     ClusterUnreachable(CallError),
     #[error(
         "no reachable controller or node knows the name {name:?}, and no leader confirms that it \
@@ -70,16 +72,6 @@ pub enum VolumeError {
     DrainTimedOut { timeout: Duration },
     #[error("the attachment continues, because no controller confirmed that it is the leader")]
     LeaderUnconfirmed,
-    #[error(
-        "the name {name:?} was resolved from an outdated catalog, and its volume is now named \
-         {current_name:?}; open it again"
-    )]
-    OutdatedName { name: String, current_name: String },
-    #[error(
-        "the volume was opened with size_bytes={size_bytes} from an outdated catalog, and has grown; open \
-         it again"
-    )]
-    OutdatedSize { size_bytes: u64 },
     #[error("the attachment with attach_epoch={attach_epoch} was taken over or detached by force")]
     Fenced { attach_epoch: AttachEpoch },
     #[error(transparent)]
@@ -112,18 +104,18 @@ fn get_remedy(shortage: &Shortage) -> &'static str {
 impl VolumeError {
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::OutOfRange { .. } | Self::RequestTooLarge { .. } => ErrorKind::InvalidArgument,
+            Self::OutOfRange { .. }
+            | Self::InvalidExportName { .. }
+            | Self::RequestTooLarge { .. } => ErrorKind::InvalidArgument,
             Self::ReadOnly
             | Self::StaleHandle
             | Self::StaleRequest { .. }
             | Self::Refused(
                 ControlError::VolumeInUse { .. }
-                | ControlError::VolumeLocked { .. }
+                | ControlError::AccessRefused(_)
                 | ControlError::PermissionDenied { .. },
             ) => ErrorKind::NotPermitted,
             Self::Quorum(QuorumError::NotFound(_))
-            | Self::OutdatedName { .. }
-            | Self::OutdatedSize { .. }
             | Self::Refused(
                 ControlError::VolumeNotFound { .. }
                 | ControlError::VolumeDeleted { .. }

@@ -11,7 +11,7 @@ pub(crate) struct SharedCall<T> {
     finished: Mutex<(u64, T)>,
 }
 
-impl<T: Copy> SharedCall<T> {
+impl<T: Clone> SharedCall<T> {
     /// Returns the result of a call that started after this function did: `call`, or another caller's.
     pub async fn run_call(&self, call: impl Future<Output = T>) -> T {
         let earlier_count = self.started_count.get();
@@ -21,6 +21,6 @@ impl<T: Copy> SharedCall<T> {
             *result = call.await;
             *call_number = self.started_count.get();
         }
-        *result
+        result.clone()
     }
 }

@@ -4,26 +4,19 @@ use std::cell::Cell;
 use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
-use qblock_protocol::message::control::{
-    ControlError, HandleOrigin, OpenTarget, ReportOpenVolumes,
-};
-use qblock_protocol::{
-    AttachEpoch, Holder, LayerId, Revision, STRIPE_BYTES, Snapshot, StripeIndex, VolumeEntry,
-    VolumeId, compute_device_bytes,
-};
+use qblock_protocol::message::control::ControlError;
+use qblock_protocol::{ExportTarget, VolumeEntry, VolumeId, compute_device_bytes, guard};
 use qblock_quorum::{QuorumError, ReadTarget};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use crate::admission::RequestCost;
 use crate::attachment::DetachMode;
+use crate::claim::Validity;
 use crate::counters::RequestKind;
+use crate::handle::HandleState;
 use crate::read::{ChangeList, Reader, concatenate_segments, iter_earlier_snapshots};
-use crate::request_stamp::HandleState;
-use crate::session::POLL_RETRY_DELAY;
 use crate::volume_state::VolumeState;
 use crate::{ChangeExtent, Client, ErrorKind, Extent, RequestStamp, Segment, VolumeError};
 
@@ -39,207 +32,85 @@ pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 ///
 /// The first write attaches the volume. Other clients' writes then fail with
 /// [`ErrorKind::NotPermitted`] while this client has a handle, unless a hand-over is permitted.
-/// So do this handle's writes once it is [stale](Self::is_stale), and a write during whose wait
-/// another client has attached the volume.
+/// So do this handle's writes once it is [stale](Self::is_stale).
 pub struct Volume {
     client: Client,
     state: Rc<VolumeState>,
     target: ReadTarget,
-    origin: HandleOrigin,
-    creation_id: u64,
-    snapshot_unix_seconds: Option<u64>,
-    initial_size_bytes: Cell<u64>,
+    initial_size_bytes: u64,
     handle: Rc<HandleState>,
     /// Whether the previous read fell through to the parent snapshot.
     is_parent_expected: Cell<bool>,
     last_change_list: Cell<Option<ChangeList>>,
-    is_placeholder: Cell<bool>,
-    is_reconnected: Cell<bool>,
-    /// Whether the user can have `initial_size_bytes`, although the volume had grown before its lookup.
-    is_size_outdated: Cell<bool>,
+}
+
+/// The properties of a volume or snapshot that its users negotiate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExportDescription {
+    /// In whole sectors of 512 bytes.
+    pub size_bytes: u64,
+    /// The names that [`Volume::list_changes`] accepts.
+    pub earlier_snapshot_names: Vec<String>,
+}
+
+impl ExportDescription {
+    pub(crate) fn new(entry: &VolumeEntry, target: ExportTarget) -> Self {
+        let target = convert_target(target);
+        Self {
+            size_bytes: find_size(entry, target).expect("the entry has the target"),
+            earlier_snapshot_names: list_earlier_snapshot_names(entry, target),
+        }
+    }
 }
 
 impl Volume {
     pub(crate) fn new(
         client: Client,
         state: Rc<VolumeState>,
+        handle: Rc<HandleState>,
         entry: &VolumeEntry,
-        snapshot: Option<Snapshot>,
+        target: ExportTarget,
     ) -> Self {
-        let origin = HandleOrigin { open_epoch: entry.attach_epoch, name: entry.name.clone() };
-        let snapshot_unix_seconds = snapshot.as_ref().map(|snapshot| snapshot.created_unix_seconds);
-        let (target, initial_size_bytes) = match snapshot {
-            Some(snapshot) => {
-                state.snapshot_open_count.update(|count| count + 1);
-                (ReadTarget::Snapshot(snapshot.layer_id), snapshot.size_bytes)
-            }
-            None => {
-                state.open_count.update(|count| count + 1);
-                state.head_origins.borrow_mut().push(origin.clone());
-                (ReadTarget::Head, entry.size_bytes)
-            }
-        };
-        // A takeover that precedes this handle must not be dated by a later attachment.
-        state.observe_entry().ok();
-        let open_revision = client.cluster().state().revision();
-        let handle =
-            HandleState::new(entry.attach_epoch, open_revision, state.open_count.get() == 1);
-        let (is_parent_expected, last_change_list) = (Cell::new(true), Cell::new(None));
+        let target = convert_target(target);
+        state.open_count.update(|count| count + usize::from(target == ReadTarget::Head));
+        state.attachment.open_ids.borrow_mut().extend(handle.get_attachment_id());
         Self {
             client,
             state,
             target,
-            origin,
-            creation_id: entry.creation_id,
-            snapshot_unix_seconds,
-            initial_size_bytes: initial_size_bytes.into(),
+            initial_size_bytes: find_size(entry, target).expect("the entry has the target"),
             handle,
-            is_parent_expected,
-            last_change_list,
-            is_placeholder: Cell::new(false),
-            is_reconnected: Cell::new(false),
-            is_size_outdated: Cell::new(false),
+            is_parent_expected: Cell::new(true),
+            last_change_list: Cell::new(None),
         }
     }
 
-    /// Keeps this handle's origin in the session's reports after its drop.
-    pub(crate) fn retain_origin(&self) {
-        if !self.is_read_only() {
-            self.state.head_origins.borrow_mut().push(self.origin.clone());
+    pub fn describe_export(&self) -> ExportDescription {
+        ExportDescription {
+            size_bytes: self.size_bytes(),
+            earlier_snapshot_names: self.list_earlier_snapshots(),
         }
     }
 
-    /// Has the controllers record this handle as open in a session of its own, which is silent. A
-    /// gateway calls this for a guest whose connection has timed out. It retries until the cached state
-    /// has the result, and returns that session.
-    pub async fn report_silent_user(&self) -> Holder {
-        let (cluster, volume_id) = (self.client.cluster(), self.volume_id());
-        let origin = (!self.is_read_only())
-            .then(|| (volume_id, self.state.apply_unlock(self.origin.clone())));
-        let request = ReportOpenVolumes {
-            holder: Holder {
-                session_id: cluster.generate_random(),
-                ..self.client.holder().clone()
-            },
-            sequence: ReportOpenVolumes::FINAL_SEQUENCE,
-            targets: [(volume_id, self.get_open_target())].into(),
-            origins: origin.into_iter().collect(),
-        };
-        while !matches!(cluster.call_controller(&request).await, Ok(Ok(())))
-            || !self.client.fetch_leader_state().await
-        {
-            sleep(POLL_RETRY_DELAY).await;
-        }
-        request.holder
+    /// Declares whether this handle's user can outlive it and return with a write, as a disconnected guest
+    /// can. Its bare name then stays open until a later handle writes, or until an unlock (W2).
+    pub fn set_user_lost(&self, is_lost: bool) {
+        self.handle.is_lost.set(is_lost);
     }
 
-    pub(crate) fn get_open_target(&self) -> OpenTarget {
-        if self.is_read_only() { OpenTarget::Snapshot } else { OpenTarget::Head }
+    /// Returns whether this is `NAME/ID`, and that ID is known to be revoked. Reads then fail too.
+    pub fn is_revoked(&self) -> bool {
+        self.check_attachment_id().is_err()
     }
 
-    /// Declares that this handle is open for a disconnected user, and closes up to 300 ms after that
-    /// user has. The client allows for that time before it refuses another client's request.
-    pub fn mark_placeholder(&self) {
-        if !self.is_placeholder.replace(true) {
-            self.state.placeholder_count.update(|count| count + 1);
-        }
-    }
-
-    /// Reverses [`Self::mark_placeholder`] for a user that has reconnected.
-    pub fn unmark_placeholder(&self) {
-        self.state
-            .placeholder_count
-            .update(|count| count - usize::from(self.is_placeholder.take()));
-    }
-
-    /// Declares that this handle's user had the volume open in an earlier session, through a handle with
-    /// `open_revision`. Its `Attach` then continues a transfer that was permitted after that open.
-    pub fn mark_reconnected(&self, open_revision: Revision) {
-        self.handle.is_first.set(true);
-        self.handle.open_revision.set(open_revision);
-        self.is_reconnected.set(true);
-    }
-
-    /// Takes over the name and size that `other` has looked up for this handle's reconnected user, if
-    /// that is the same volume.
-    pub fn copy_lookup(&self, other: &Self) {
-        if self.volume_id() == other.volume_id() {
-            self.handle.unconfirmed_name.replace(other.handle.unconfirmed_name.borrow().clone());
-            self.initial_size_bytes.set(other.initial_size_bytes.get());
-        }
-    }
-
-    /// Keeps this client from attaching the volume until `is_permitted` is set.
-    pub fn defer_attach(&self, is_permitted: Arc<AtomicBool>) {
-        self.state.attachment.is_attach_permitted.replace(Some(is_permitted));
-    }
-
-    /// Waits until the cached state includes every change from before the permission of
-    /// [`Self::defer_attach`], or this handle's writes are abandoned.
-    pub async fn wait_for_attach_permission(&self) -> Result<(), VolumeError> {
-        let wait_for_state = async {
-            while !(self.handle.is_abandoned.get()
-                || self.state.get_attachment().is_some()
-                || (self.state.is_attach_permitted() && self.client.fetch_leader_state().await))
-            {
-                sleep(POLL_RETRY_DELAY).await;
+    /// Completes once [`Self::is_revoked`] holds. Returns `None` for a bare name.
+    pub fn wait_for_revocation(&self) -> Option<impl Future<Output = ()> + use<>> {
+        let (state, attachment_id) = (Rc::clone(&self.state), self.handle.get_attachment_id()?);
+        Some(async move {
+            while state.check_attachment_id(attachment_id).is_ok() {
+                state.attachment.id_revoked.notified().await;
             }
-        };
-        let quorum_timeout = self.client.cluster().config().quorum_timeout;
-        (timeout(quorum_timeout, wait_for_state).await)
-            .map_err(|_| VolumeError::AttachTimedOut { timeout: quorum_timeout })
-    }
-
-    /// Waits until the controllers have recorded that this client has the volume open.
-    pub async fn wait_until_reported(&self) {
-        while self.state.attachment.has_unreported_handle.get() {
-            sleep(POLL_RETRY_DELAY).await;
-        }
-    }
-
-    /// Returns whether the name and size come from a cached catalog, and no read has confirmed them.
-    pub fn is_lookup_unconfirmed(&self) -> bool {
-        self.handle.unconfirmed_name.borrow().is_some()
-    }
-
-    /// Returns whether a read has found that this handle's user can have an outdated size.
-    pub fn is_size_outdated(&self) -> bool {
-        self.is_size_outdated.get()
-    }
-
-    /// Declares that this handle's reconnected user keeps `size_bytes` from an unconfirmed lookup.
-    pub fn restore_unconfirmed_size(&self, size_bytes: u64) {
-        self.initial_size_bytes.set(size_bytes);
-        self.handle.unconfirmed_name.borrow_mut().get_or_insert_with(|| self.origin.name.clone());
-        self.is_reconnected.set(false);
-    }
-
-    /// Identifies a snapshot within its volume, unlike its name, which can be reused.
-    pub fn snapshot_layer_id(&self) -> Option<LayerId> {
-        match self.target {
-            ReadTarget::Head => None,
-            ReadTarget::Snapshot(layer_id) => Some(layer_id),
-        }
-    }
-
-    /// The attach epoch that the volume had in the cached catalog when this handle was opened.
-    pub fn open_epoch(&self) -> AttachEpoch {
-        self.origin.open_epoch
-    }
-
-    /// The leader's revision when this handle was opened, or the maximum if that is unknown.
-    pub fn open_revision(&self) -> Revision {
-        self.handle.open_revision.get()
-    }
-
-    /// See [`VolumeEntry::creation_id`].
-    pub fn creation_id(&self) -> u64 {
-        self.creation_id
-    }
-
-    /// The creation time of a snapshot.
-    pub fn snapshot_unix_seconds(&self) -> Option<u64> {
-        self.snapshot_unix_seconds
+        })
     }
 
     pub fn volume_id(&self) -> VolumeId {
@@ -248,7 +119,7 @@ impl Volume {
 
     /// Returns the latest known size, in whole sectors of 512 bytes. It grows when the volume is resized.
     pub fn size_bytes(&self) -> u64 {
-        self.get_current_size().unwrap_or(compute_device_bytes(self.initial_size_bytes.get()))
+        self.get_current_size().unwrap_or(self.initial_size_bytes)
     }
 
     /// Returns whether this is a snapshot.
@@ -256,11 +127,14 @@ impl Volume {
         self.target != ReadTarget::Head
     }
 
-    /// Returns whether the client knows that, since this handle was opened, the volume was reverted,
-    /// or this client was detached by force or replaced by another writer while it was silent. Only a
-    /// new handle can then write.
+    /// Returns whether the client knows that this handle can never write again, because the volume was
+    /// reverted, deleted, detached by force or attached by another writer since it was opened.
     pub fn is_stale(&self) -> bool {
-        !self.is_read_only() && self.state.is_handle_stale(&self.handle)
+        self.state.context.update_claims();
+        let identity = self.handle.identity.borrow();
+        let is_claim_stale =
+            identity.as_claim().is_some_and(|claim| claim.validity.get() != Validity::Valid);
+        !self.is_read_only() && (is_claim_stale || self.is_revoked())
     }
 
     /// Records the arrival of a request that waits in the caller before it is submitted.
@@ -268,18 +142,10 @@ impl Volume {
         self.state.create_stamp(&self.handle)
     }
 
-    /// Dates a request at `offset` by the nodes' catalog, if it has just arrived and needs an attachment.
-    /// The cached catalog can lack an attachment that preceded the request.
-    pub async fn correct_stamp(&self, stamp: &mut RequestStamp, offset: u64) {
-        if self.state.get_attachment().is_none() {
-            Box::pin(self.state.correct_stamp(stamp, offset)).await;
-        }
-    }
-
     /// Fails this handle's waiting and later writes and discards, because their sender has ended. They
     /// could otherwise apply after the writes of its successor. Reads that wait for a rate limit fail too.
     pub fn abandon_writes(&self) {
-        self.handle.is_abandoned.set(true);
+        self.handle.abandon_requests();
     }
 
     /// Returns consecutive segments whose lengths add up to `length`, without copying payload.
@@ -366,7 +232,7 @@ impl Volume {
     /// Returns the names of the snapshots that [`Self::list_changes`] accepts. A volume has none.
     pub fn list_earlier_snapshots(&self) -> Vec<String> {
         let entry = self.state.context.get_volume(self.volume_id()).unwrap_or_default();
-        iter_earlier_snapshots(&entry, self.target).map(|snapshot| snapshot.name.clone()).collect()
+        list_earlier_snapshot_names(&entry, self.target)
     }
 
     /// Like [`Self::list_extents`], but returns at most `max_count` extents, which mark the 64 KiB
@@ -409,8 +275,9 @@ impl Volume {
         self.state.pending_requests.wait_for_earlier_operations().await;
     }
 
-    /// Drains the volume and, if this is its last handle, detaches it now. After a plain drop the
-    /// client detaches when another client asks for the volume, or after `detach_delay`.
+    /// Drains the volume and, if this is its last handle, detaches it and ends its claim now. After a plain
+    /// drop the client ends the claim in the background, and detaches when another client asks for the
+    /// volume, or after `detach_delay`.
     pub async fn close(self) {
         let state = (!self.is_read_only()).then(|| Rc::clone(&self.state));
         // The session must stay alive, or the controllers could end the attachment uncleanly.
@@ -418,39 +285,12 @@ impl Volume {
         drop(self);
         if let Some(state) = state {
             state.flush_and_detach(DetachMode::ReleaseIfClosed).await;
-            client.report_open_volumes().await;
         }
+        client.report_closed_volumes().await;
     }
 
-    /// Makes each request confirm `name`, which the leader has not.
-    pub(crate) fn mark_name_unconfirmed(&self, name: &str) {
-        self.handle.unconfirmed_name.replace(Some(name.to_owned()));
-        // The controllers can have missed the close that preceded this open.
-        self.handle.is_first.set(false);
-        self.handle.open_revision.set(Revision::MAX);
-        self.client.add_undated_handle(&self.handle);
-        self.state.attachment.has_unreported_handle.set(true);
-    }
-
-    /// A majority of every group stores the release of a name before it is reused, so any one group
-    /// can confirm it. That of `offset` is one that the read needs anyway.
-    async fn confirm_name(&self, offset: u64) -> Result<(), VolumeError> {
-        let (context, stripe_index) =
-            (&self.state.context, StripeIndex::new((offset / STRIPE_BYTES as u64) as u32));
-        context.cluster.refresh_volume_from_majority(self.volume_id(), stripe_index).await?;
-        self.handle.check_name(&*context.get_volume(self.volume_id())?)?;
-        let is_first_read = self.handle.unconfirmed_name.take().is_some();
-        // A copy of the volume would be truncated. A writer can have had it open long before the resize.
-        let size_bytes = compute_device_bytes(self.initial_size_bytes.get());
-        if is_first_read && size_bytes < self.size_bytes() && self.state.get_held_epoch().is_none()
-        {
-            // A client can ignore one error. One that has reconnected keeps its earlier size anyway.
-            if self.is_reconnected.get() {
-                return Err(VolumeError::OutdatedSize { size_bytes });
-            }
-            self.is_size_outdated.set(true);
-        }
-        Ok(())
+    fn check_attachment_id(&self) -> Result<(), VolumeError> {
+        self.handle.get_attachment_id().map_or(Ok(()), |id| self.state.check_attachment_id(id))
     }
 
     async fn run_read<T>(
@@ -458,17 +298,6 @@ impl Volume {
         range: &Range<u64>,
         read: impl AsyncFn(Reader<'_>) -> Result<T, QuorumError>,
     ) -> Result<T, VolumeError> {
-        if self.handle.unconfirmed_name.borrow().is_some() {
-            Box::pin(self.confirm_name(range.start)).await?;
-        }
-        if self.is_size_outdated.get() {
-            let size_bytes = compute_device_bytes(self.initial_size_bytes.get());
-            // A truncated copy needs a request that ends at that size, and has none that ends above it.
-            if range.end == size_bytes {
-                return Err(VolumeError::OutdatedSize { size_bytes });
-            }
-            self.is_size_outdated.set(range.end < size_bytes);
-        }
         let reader = Reader {
             is_parent_expected: Some(&self.is_parent_expected),
             ..Reader::new(&self.state.context, self.volume_id(), self.target)
@@ -481,6 +310,9 @@ impl Volume {
                 self.state.resolve_indeterminate_writes(range).await?;
             }
             let value = read(reader).await?;
+            if guard!("W1.revoked-id-reads-nothing") {
+                self.check_attachment_id()?;
+            }
             // The read can reveal a holder that had died before it (R5). One that the second read
             // reveals was alive after the request's start.
             if is_final
@@ -494,13 +326,7 @@ impl Volume {
 
     fn get_current_size(&self) -> Option<u64> {
         let state = self.state.context.cluster.state();
-        let entry = state.get_volume(self.volume_id())?;
-        match self.target {
-            ReadTarget::Head => Some(compute_device_bytes(entry.size_bytes)),
-            ReadTarget::Snapshot(layer_id) => (entry.snapshots.iter())
-                .find(|snapshot| snapshot.layer_id == layer_id)
-                .map(|snapshot| compute_device_bytes(snapshot.size_bytes)),
-        }
+        find_size(state.get_volume(self.volume_id())?, self.target)
     }
 
     fn check_writable(&self) -> Result<(), VolumeError> {
@@ -549,6 +375,24 @@ impl Volume {
     }
 }
 
+fn convert_target(target: ExportTarget) -> ReadTarget {
+    target.snapshot_layer_id.map_or(ReadTarget::Head, ReadTarget::Snapshot)
+}
+
+fn find_size(entry: &VolumeEntry, target: ReadTarget) -> Option<u64> {
+    let size_bytes = match target {
+        ReadTarget::Head => entry.size_bytes,
+        ReadTarget::Snapshot(layer_id) => {
+            entry.snapshots.iter().find(|snapshot| snapshot.layer_id == layer_id)?.size_bytes
+        }
+    };
+    Some(compute_device_bytes(size_bytes))
+}
+
+fn list_earlier_snapshot_names(entry: &VolumeEntry, target: ReadTarget) -> Vec<String> {
+    iter_earlier_snapshots(entry, target).map(|snapshot| snapshot.name.clone()).collect()
+}
+
 fn check_length(length_bytes: usize) -> Result<(), VolumeError> {
     if length_bytes > MAX_REQUEST_BYTES {
         return Err(VolumeError::RequestTooLarge { length_bytes });
@@ -558,12 +402,12 @@ fn check_length(length_bytes: usize) -> Result<(), VolumeError> {
 
 impl Drop for Volume {
     fn drop(&mut self) {
-        if self.is_read_only() {
-            self.state.remove_snapshot_handle();
-        } else {
-            self.state.remove_head_handle(&self.origin);
+        self.state.open_count.update(|count| count - usize::from(!self.is_read_only()));
+        let mut open_ids = self.state.attachment.open_ids.borrow_mut();
+        let index = open_ids.iter().position(|&id| Some(id) == self.handle.get_attachment_id());
+        if let Some(index) = index {
+            open_ids.swap_remove(index);
         }
-        self.unmark_placeholder();
         self.state.last_close_time.set(Instant::now());
     }
 }

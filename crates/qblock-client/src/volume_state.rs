@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use qblock_protocol::message::control::{HandleOrigin, OpenTarget};
 use qblock_protocol::{Ballot, BlockIndex, BlockKey, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
@@ -13,7 +12,6 @@ use crate::admission::VolumeAdmission;
 use crate::attachment::AttachmentState;
 use crate::context::ClientContext;
 use crate::pending_set::PendingSet;
-use crate::request_stamp::WriterHistory;
 use crate::shared_call::SharedCall;
 use crate::write::{WriteQueue, WriteRequest};
 
@@ -23,18 +21,12 @@ pub(crate) struct VolumeState {
     pub name: String,
     /// Number of handles of the head.
     pub open_count: Cell<usize>,
-    pub snapshot_open_count: Cell<usize>,
-    /// Number of handles on which `mark_placeholder` was called.
-    pub placeholder_count: Cell<usize>,
-    /// One for each handle of the head, and for each that a stopping gateway has retained.
-    pub head_origins: RefCell<Vec<HandleOrigin>>,
     pub last_close_time: Cell<Instant>,
     /// Shared by the reads that check another client's attachment.
     pub holder_check: SharedCall<()>,
     /// The usage of the volume's pool according to the nodes, while the leader is silent.
     pub measured_pool_bytes: Cell<Option<u64>>,
     pub attachment: AttachmentState,
-    pub writer_history: WriterHistory,
     pub admission: VolumeAdmission,
     pub queue: RefCell<WriteQueue<WriteRequest>>,
     /// Writes and discards that have no result yet.
@@ -53,14 +45,10 @@ impl VolumeState {
             volume_id: entry.volume_id,
             name: entry.name.clone(),
             open_count: Cell::new(0),
-            snapshot_open_count: Cell::new(0),
-            placeholder_count: Cell::new(0),
-            head_origins: RefCell::default(),
             last_close_time: Cell::new(Instant::now()),
             holder_check: SharedCall::default(),
             measured_pool_bytes: Cell::new(None),
             attachment: AttachmentState::default(),
-            writer_history: WriterHistory::default(),
             admission: VolumeAdmission::default(),
             queue: RefCell::new(WriteQueue::new()),
             pending_requests: PendingSet::default(),
@@ -68,26 +56,6 @@ impl VolumeState {
             unresolved_writes: RefCell::default(),
             counters: RefCell::default(),
         })
-    }
-
-    pub fn remove_head_handle(&self, origin: &HandleOrigin) {
-        self.open_count.update(|count| count - 1);
-        let mut origins = self.head_origins.borrow_mut();
-        let index = origins.iter().position(|other| other == origin);
-        origins.swap_remove(index.expect("each handle has added its origin"));
-        self.context.open_volumes_changed.notify_one();
-    }
-
-    pub fn remove_snapshot_handle(&self) {
-        self.snapshot_open_count.update(|count| count - 1);
-        if self.snapshot_open_count.get() == 0 {
-            self.context.open_volumes_changed.notify_one();
-        }
-    }
-
-    pub fn get_open_target(&self) -> Option<OpenTarget> {
-        let snapshot = (self.snapshot_open_count.get() > 0).then_some(OpenTarget::Snapshot);
-        self.is_open().then_some(OpenTarget::Head).or(snapshot)
     }
 
     /// Returns the name in the cached catalog. `name` is the one from before any rename.

@@ -1,55 +1,85 @@
-//! The cluster's exports, as one negotiating connection sees them.
+//! Negotiation with the cluster's exports, and the hand-over of its session to a worker.
 
-use std::cell::RefCell;
+use std::cell::Cell;
+use std::io;
 
-use qblock_nbd::{ExportCatalog, ExportInfo, Session};
+use qblock_client::ExportName;
+use qblock_nbd::{ByteStream, ExportCatalog, ExportInfo, Session, negotiate};
+use tokio::sync::oneshot;
+use tokio_rustls::TlsAcceptor;
 
-use crate::assignment::AssignmentTable;
-use crate::worker::{Command, OpenExport, WorkerHandle};
+use crate::assignment::{Assignment, AssignmentTable};
+use crate::worker::{Command, WorkerHandle};
 
-pub struct ConnectionCatalog<'a> {
-    workers: &'a [WorkerHandle],
-    assignments: &'a AssignmentTable,
-    /// The export that the client named last. Most clients name it in several options.
-    last_export: RefCell<Option<(String, OpenExport)>>,
+pub struct WorkerPool<S> {
+    pub workers: Vec<WorkerHandle<S>>,
+    pub assignments: AssignmentTable,
 }
 
-impl<'a> ConnectionCatalog<'a> {
-    pub fn new(workers: &'a [WorkerHandle], assignments: &'a AssignmentTable) -> Self {
-        Self { workers, assignments, last_export: RefCell::new(None) }
+/// The exports as one negotiating connection sees them.
+struct ConnectionCatalog<'a, S> {
+    pool: &'a WorkerPool<S>,
+    session_sender: Cell<Option<oneshot::Sender<Session<S>>>>,
+}
+
+impl<S: ByteStream> WorkerPool<S> {
+    /// Returns once a worker serves the connection, or the client has left.
+    pub async fn negotiate_connection(
+        &self,
+        stream: S,
+        tls_acceptor: Option<&TlsAcceptor>,
+    ) -> io::Result<()> {
+        let catalog = ConnectionCatalog { pool: self, session_sender: Cell::new(None) };
+        if let Some(session) = negotiate(stream, &catalog, tls_acceptor).await? {
+            let sender = catalog.session_sender.take().expect("a session has opened its export");
+            // If the worker has stopped, this closes the connection.
+            let _ = sender.send(session);
+        }
+        Ok(())
     }
 
-    /// Passes the result of negotiation with this catalog to the worker of its export.
-    pub fn dispatch_session(self, session: Session) {
-        let (_, export) = self.last_export.into_inner().expect("a session has found its export");
-        // If the worker has stopped, this closes the connection.
-        let _ = export.session_sender.send(session);
-    }
-
-    async fn open_export(&self, name: &str) -> Result<OpenExport, String> {
+    /// Sends a command to the worker of the export's volume.
+    async fn send_export_command<T>(
+        &self,
+        name: &str,
+        create_command: impl FnOnce(
+            Assignment,
+            ExportName,
+            oneshot::Sender<Result<T, String>>,
+        ) -> Command<S>,
+    ) -> Result<T, String> {
         if name.is_empty() {
             return Err("there is no default export; name a volume, as in nbd://HOST/NAME".into());
         }
-        let assignment = self.assignments.assign_export(name);
+        let name = ExportName::parse(name).map_err(|error| error.to_string())?;
+        let assignment = self.assignments.assign_volume(&name.volume_name);
         let worker = &self.workers[assignment.worker_index];
-        let reply = worker.send_command(|reply| Command::OpenExport(assignment, reply)).await;
+        let reply = worker.send_command(|reply| create_command(assignment, name, reply)).await;
         reply.map_err(|error| error.to_string())?
     }
 }
 
-impl ExportCatalog for ConnectionCatalog<'_> {
+impl<S: ByteStream> ExportCatalog for ConnectionCatalog<'_, S> {
     async fn list_exports(&self) -> Result<Vec<String>, String> {
-        let reply = self.workers[0].send_command(Command::ListExports).await;
+        let reply = self.pool.workers[0].send_command(Command::ListExports).await;
         reply.map_err(|error| error.to_string())
     }
 
     async fn find_export(&self, name: &str) -> Result<ExportInfo, String> {
-        let export = match self.last_export.take() {
-            Some((last_name, export)) if last_name == name => export,
-            _ => self.open_export(name).await?,
+        let create_command =
+            |assignment, name, reply| Command::FindExport { assignment, name, reply };
+        self.pool.send_export_command(name, create_command).await
+    }
+
+    async fn open_export(&self, name: &str, is_reconnecting: bool) -> Result<ExportInfo, String> {
+        let create_command = |assignment, name, reply| Command::OpenExport {
+            assignment,
+            name,
+            is_reconnecting,
+            reply,
         };
-        let info = export.info.clone();
-        self.last_export.replace(Some((name.to_owned(), export)));
-        Ok(info)
+        let export = self.pool.send_export_command(name, create_command).await?;
+        self.session_sender.set(Some(export.session_sender));
+        Ok(export.info)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::io;
+use std::path::PathBuf;
 
 use qblock_nbd::{Address, TlsError};
 
@@ -16,6 +17,10 @@ pub enum GatewayError {
     Listen { address: Address, source: io::Error },
     #[error(transparent)]
     Tls(#[from] TlsError),
+    #[error(
+        "cannot read the claim file {path:?}; repair it, or stop this gateway's guests and then delete it"
+    )]
+    ClaimFile { path: PathBuf, source: io::Error },
     #[error("cannot start a gateway worker")]
     WorkerStart(#[source] Box<dyn Error + Send + Sync>),
     #[error("a gateway worker has stopped")]

@@ -2,28 +2,31 @@
 
 use std::cell::Cell;
 use std::error::Error;
-use std::io;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::rc::Rc;
 use std::time::Duration;
+use std::{fs, io, thread};
 
 use futures::future::{join_all, select_all, try_join_all};
 use futures::{StreamExt, stream};
 use qblock_client::Client;
-use qblock_nbd::{Address, Listener, Socket, load_tls_acceptor, negotiate};
+use qblock_disk::{Backend, File, open_disk};
+use qblock_nbd::{Address, Listener, Socket, load_tls_acceptor};
+use tokio::runtime::LocalRuntime;
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::assignment::AssignmentTable;
-use crate::catalog::ConnectionCatalog;
+use crate::catalog::WorkerPool;
+use crate::claim_file::{CLAIM_FILE_NAME, ClaimFile, ClaimList, decode_slots, open_claim_file};
 use crate::listener::bind_listener;
-use crate::local_clients::LocalClients;
-use crate::predecessors::{Predecessors, read_current_time};
-use crate::worker::{Command, SESSION_DRAIN_TIMEOUT, WorkerHandle};
+use crate::worker::{Command, SESSION_DRAIN_TIMEOUT, WorkerHandle, WorkerStartup};
 use crate::{GatewayCounters, GatewayError};
 
-const NEGOTIATION_TIMEOUT: Duration = Duration::from_secs(60);
+type StartError = Box<dyn Error + Send + Sync>;
+
 /// Further connections to a listener wait in its backlog.
 const MAX_CONCURRENT_NEGOTIATIONS: usize = 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -38,78 +41,70 @@ pub struct GatewayConfig {
     /// connection, so renewal and revocation need no restart.
     pub tls_directory: Option<PathBuf>,
     pub worker_count: NonZeroUsize,
-    /// The file that records when the displaced sessions of earlier processes had ended.
-    pub predecessors_path: PathBuf,
-    /// The directory that records the connections to the Unix socket.
-    pub clients_directory: PathBuf,
+    /// The directory of the claim file.
+    pub state_directory: PathBuf,
 }
 
 pub struct Gateway {
     listeners: Vec<Listener>,
     tls_directory: Option<PathBuf>,
-    workers: Vec<WorkerHandle>,
-    assignments: AssignmentTable,
+    pool: WorkerPool<Socket>,
+    claim_file: ClaimFile,
     shutdown: CancellationToken,
     accepted_connection_count: Cell<u64>,
     failed_negotiation_count: Cell<u64>,
 }
 
 impl Gateway {
-    /// Binds the listeners and starts the workers, each of which calls `create_client` once.
-    pub async fn start<E: Into<Box<dyn Error + Send + Sync>>>(
+    /// Binds the listeners and starts the workers, each of which calls `create_client` once. It must run
+    /// in a `LocalSet`.
+    pub async fn start<E: Into<StartError>>(
         config: GatewayConfig,
         create_client: impl FnOnce() -> Result<Client, E> + Clone + Send + 'static,
     ) -> Result<Self, GatewayError> {
-        let GatewayConfig {
-            addresses,
-            tls_directory,
-            worker_count,
-            predecessors_path,
-            clients_directory,
-        } = config;
+        let GatewayConfig { addresses, tls_directory, worker_count, state_directory } = config;
         let has_tls = tls_directory.as_deref().map(load_tls_acceptor).transpose()?.is_some();
-        let start_time = read_current_time();
         let listeners =
             try_join_all(addresses.iter().map(|address| bind_listener(address, has_tls))).await?;
-        let local_clients = LocalClients::load(clients_directory)
-            .map(Arc::new)
-            .map_err(|error| GatewayError::WorkerStart(error.into()))?;
-        let file_tasks = local_clients.files.tasks.clone();
-        let predecessors = Arc::new(Predecessors::load(predecessors_path, start_time, file_tasks));
-        let shutdown = CancellationToken::new();
-        let workers = (0..worker_count.get()).map(|index| {
-            WorkerHandle::spawn(
-                index,
-                create_client.clone(),
-                Arc::clone(&predecessors),
-                Arc::clone(&local_clients),
-                shutdown.clone(),
-            )
+        let (file, list) = load_claim_file(&state_directory).await?;
+        let (assignments, mut restored) = (AssignmentTable::new(worker_count.get()), Vec::new());
+        let claim_file = ClaimFile::start(file, list, worker_count.get(), |claim| {
+            restored.push_mut(assignments.assign_volume(&claim.change.volume_name)).worker_index
         });
-        let workers = try_join_all(workers).await.map_err(GatewayError::WorkerStart)?;
-        let assignments = AssignmentTable::new(worker_count.get());
-        local_clients.files.write_sessions(&predecessors.lock_own_sessions());
-        workers[0].report_ended_sessions().await;
-        for client in local_clients.list_idle_clients() {
-            let assignment = assignments.assign_export(&client.export_name);
-            workers[assignment.worker_index].reopen_export(assignment, client).await;
-        }
+        let shutdown = CancellationToken::new();
+        let (workers, starts): (_, Vec<_>) = (0..worker_count.get())
+            .map(|index| {
+                let own = restored
+                    .extract_if(.., |assignment| assignment.worker_index == index)
+                    .collect();
+                let (worker, startup) =
+                    WorkerHandle::new(index, own, claim_file.clone(), shutdown.clone());
+                (worker, spawn_worker(index, startup, create_client.clone()))
+            })
+            .unzip();
+        try_join_all(starts).await.map_err(GatewayError::WorkerStart)?;
         Ok(Self {
             listeners,
             tls_directory,
-            workers,
-            assignments,
+            pool: WorkerPool { workers, assignments },
+            claim_file,
             shutdown,
             accepted_connection_count: Cell::new(0),
             failed_negotiation_count: Cell::new(0),
         })
     }
 
+    /// Returns whether the catalog has all claims. Only then may the gateway report a clean stop, after
+    /// which no command waits for it (W9).
+    pub fn has_reported_claims(&self) -> bool {
+        !self.claim_file.has_unreported_claims()
+    }
+
     /// Serves connections until `stop` completes, then answers the requests in flight and detaches
     /// the volumes.
     pub async fn serve(&self, stop: impl Future<Output = ()>) -> Result<(), GatewayError> {
         let watch_workers =
-            || self.workers.iter().map(|worker| Box::pin(worker.wait_until_stopped()));
+            || self.pool.workers.iter().map(|worker| Box::pin(worker.wait_until_stopped()));
         let result = tokio::select! {
             biased;
             () = stop => Ok(()),
@@ -124,7 +119,8 @@ impl Gateway {
     }
 
     pub async fn collect_counters(&self) -> Result<GatewayCounters, GatewayError> {
-        let replies = self.workers.iter().map(|worker| worker.send_command(Command::GetCounters));
+        let replies =
+            self.pool.workers.iter().map(|worker| worker.send_command(Command::GetCounters));
         Ok(GatewayCounters {
             accepted_connection_count: self.accepted_connection_count.get(),
             failed_negotiation_count: self.failed_negotiation_count.get(),
@@ -155,13 +151,49 @@ impl Gateway {
     ) -> io::Result<()> {
         let tls_acceptor =
             tls_directory.map(load_tls_acceptor).transpose().map_err(io::Error::other)?;
-        let catalog = ConnectionCatalog::new(&self.workers, &self.assignments);
-        let negotiation = negotiate(socket, &catalog, tls_acceptor.as_ref());
-        if let Some(session) = timeout(NEGOTIATION_TIMEOUT, negotiation).await?? {
-            catalog.dispatch_session(session);
-        }
-        Ok(())
+        self.pool.negotiate_connection(socket, tls_acceptor.as_ref()).await
     }
+}
+
+/// A gateway that cannot write the file still serves every open that reaches the leader.
+async fn load_claim_file(
+    directory: &Path,
+) -> Result<(io::Result<Rc<dyn File>>, ClaimList), GatewayError> {
+    let open_file = async { open_claim_file(&*open_disk(directory, Backend::ThreadPool)?).await };
+    let error = match open_file.await {
+        Ok((file, list)) => return Ok((Ok(file), list)),
+        Err(error) => error,
+    };
+    let path = directory.join(CLAIM_FILE_NAME);
+    tracing::warn!(?path, %error, "cannot write the claim file; a bare name opened without a leader can only be read");
+    let list = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(ClaimList::default()),
+        result => result.and_then(|bytes| decode_slots(&bytes)),
+    };
+    Ok((Err(error), list.map_err(|source| GatewayError::ClaimFile { path, source })?))
+}
+
+/// Starts a worker's thread, and calls `create_client` on it.
+async fn spawn_worker<E: Into<StartError>>(
+    worker_index: usize,
+    startup: WorkerStartup<Socket>,
+    create_client: impl FnOnce() -> Result<Client, E> + Send + 'static,
+) -> Result<(), StartError> {
+    let (start_sender, start_result) = oneshot::channel();
+    let run_worker = move || match LocalRuntime::new() {
+        Err(error) => drop(start_sender.send(Err(error.into()))),
+        Ok(runtime) => runtime.block_on(async {
+            match create_client() {
+                Err(error) => drop(start_sender.send(Err(error.into()))),
+                Ok(client) => {
+                    let _ = start_sender.send(Ok(()));
+                    startup.start_worker(client).await;
+                }
+            }
+        }),
+    };
+    thread::Builder::new().name(format!("worker-{worker_index}")).spawn(run_worker)?;
+    start_result.await?
 }
 
 /// Retries after an error such as `EMFILE`, because existing connections must keep working.

@@ -1,105 +1,88 @@
-//! A thread with one cluster client, which serves the exports assigned to it.
+//! One cluster client, which serves the exports of the volumes that are assigned to it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::convert::Infallible;
-use std::error::Error;
-use std::future::pending;
-use std::io;
-use std::io::ErrorKind::{BrokenPipe, ConnectionReset, NotConnected, TimedOut};
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
-use qblock_client::{Client, ErrorKind, Volume};
-use qblock_nbd::{ExportInfo, Session, WriteTracker};
-use qblock_protocol::message::control::{ClientState, ReportEndedSessions};
-use qblock_protocol::{Holder, VolumeId};
-use tokio::runtime::LocalRuntime;
+use qblock_client::{Client, ExportName, Volume, VolumeError};
+use qblock_nbd::{ByteStream, ExportInfo, Session, WriteTracker};
+use qblock_protocol::{VolumeId, guard};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::assignment::Assignment;
-use crate::device::VolumeDevice;
-use crate::local_clients::{LocalClient, LocalClients};
+use crate::claim_file::ClaimFile;
+use crate::device::{VolumeDevice, create_export_info};
 use crate::polling::RequestPoller;
-use crate::predecessors::Predecessors;
 use crate::{GatewayError, NbdCounters, WorkerCounters};
 
 const COMMAND_QUEUE_CAPACITY: usize = 256;
-const EXPORT_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Time that a client has between the close of its old socket and its next open.
-const RECONNECT_TIMEOUT: Duration = Duration::from_millis(200);
-const REPORT_RETRY_DELAY: Duration = Duration::from_secs(1);
-const REOPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The kernel dates an acknowledgement in ticks of at most this length.
-const KERNEL_TICK: Duration = Duration::from_millis(10);
+const VOLUME_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Time for which a query about an export waits for the cluster, so that an inspection ends with the cause.
+/// The option that selects an export waits as long as its client does.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(120);
 pub const SESSION_DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An export that a worker keeps open until it receives the session or `session_sender` is dropped.
 ///
 /// The session is thus served by the volume that `info` describes, even if the name is reused.
-pub struct OpenExport {
+pub struct OpenExport<S> {
     pub info: ExportInfo,
-    pub session_sender: oneshot::Sender<Session>,
+    pub session_sender: oneshot::Sender<Session<S>>,
 }
 
 /// An `Err` in a reply is a message for the NBD client.
-pub enum Command {
-    OpenExport(Assignment, oneshot::Sender<Result<OpenExport, String>>),
-    ReopenExport(Assignment, LocalClient),
-    ReportEndedSessions,
+pub enum Command<S> {
+    FindExport {
+        assignment: Assignment,
+        name: ExportName,
+        reply: oneshot::Sender<Result<ExportInfo, String>>,
+    },
+    OpenExport {
+        assignment: Assignment,
+        name: ExportName,
+        is_reconnecting: bool,
+        reply: oneshot::Sender<Result<OpenExport<S>, String>>,
+    },
     ListExports(oneshot::Sender<Vec<String>>),
     GetCounters(oneshot::Sender<WorkerCounters>),
 }
 
-pub struct WorkerHandle {
-    commands: mpsc::Sender<Command>,
+pub struct WorkerHandle<S> {
+    commands: mpsc::Sender<Command<S>>,
 }
 
-impl WorkerHandle {
-    /// Starts the thread, and calls `create_client` on it. The thread stops after `shutdown` is
-    /// cancelled or the handle is dropped, once all its volumes are closed.
-    pub async fn spawn<E: Into<Box<dyn Error + Send + Sync>>>(
+/// What a worker needs besides its client. It can be sent to the worker's thread.
+pub struct WorkerStartup<S> {
+    worker_index: usize,
+    assignments: Vec<Assignment>,
+    claim_file: ClaimFile,
+    shutdown: CancellationToken,
+    commands: mpsc::Receiver<Command<S>>,
+}
+
+impl<S: ByteStream> WorkerHandle<S> {
+    /// `assignments` are those of the worker's claims in `claim_file`.
+    pub fn new(
         worker_index: usize,
-        create_client: impl FnOnce() -> Result<Client, E> + Send + 'static,
-        predecessors: Arc<Predecessors>,
-        local_clients: Arc<LocalClients>,
+        assignments: Vec<Assignment>,
+        claim_file: ClaimFile,
         shutdown: CancellationToken,
-    ) -> Result<Self, Box<dyn Error + Send + Sync>> {
-        let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
-        let (start_sender, start_result) = oneshot::channel();
-        let run_worker = move || {
-            let (runtime, client) = match start_client(create_client) {
-                Ok(started) => started,
-                Err(error) => return drop(start_sender.send(Err(error))),
-            };
-            predecessors.add_own_session(client.holder());
-            let _ = start_sender.send(Ok(()));
-            let (exports, counters, poller) = Default::default();
-            let worker = Rc::new(Worker {
-                client,
-                predecessors,
-                local_clients,
-                shutdown,
-                exports,
-                counters,
-                poller,
-            });
-            runtime.block_on(worker.run(command_receiver));
-        };
-        std::thread::Builder::new().name(format!("worker-{worker_index}")).spawn(run_worker)?;
-        start_result.await??;
-        Ok(Self { commands })
+    ) -> (Self, WorkerStartup<S>) {
+        let (sender, commands) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
+        (
+            Self { commands: sender },
+            WorkerStartup { worker_index, assignments, claim_file, shutdown, commands },
+        )
     }
 
     pub async fn send_command<T>(
         &self,
-        create_command: impl FnOnce(oneshot::Sender<T>) -> Command,
+        create_command: impl FnOnce(oneshot::Sender<T>) -> Command<S>,
     ) -> Result<T, GatewayError> {
         let (reply_sender, reply) = oneshot::channel();
         // If the worker has stopped, this drops `reply_sender`.
@@ -107,84 +90,57 @@ impl WorkerHandle {
         reply.await.map_err(|_| GatewayError::WorkerStopped)
     }
 
-    pub async fn reopen_export(&self, assignment: Assignment, client: LocalClient) {
-        let _ = self.commands.send(Command::ReopenExport(assignment, client)).await;
-    }
-
-    pub async fn report_ended_sessions(&self) {
-        let _ = self.commands.send(Command::ReportEndedSessions).await;
-    }
-
     pub async fn wait_until_stopped(&self) {
         self.commands.closed().await;
     }
 }
 
-fn start_client<E: Into<Box<dyn Error + Send + Sync>>>(
-    create_client: impl FnOnce() -> Result<Client, E>,
-) -> Result<(LocalRuntime, Client), Box<dyn Error + Send + Sync>> {
-    let runtime = LocalRuntime::new()?;
-    let client = runtime.block_on(async { create_client() }).map_err(Into::into)?;
-    Ok((runtime, client))
+impl<S: ByteStream> WorkerStartup<S> {
+    /// Must directly follow the creation of `client`. The result runs until `shutdown` is cancelled or the
+    /// handle is dropped, and then closes all volumes.
+    pub fn start_worker(self, client: Client) -> impl Future<Output = ()> {
+        let Self { worker_index, assignments, claim_file, shutdown, commands } = self;
+        let (store, claims) = claim_file.create_store(worker_index);
+        client.set_claim_store(store, claims);
+        let (volumes, counters, poller) = Default::default();
+        let worker = Rc::new(Worker { client, shutdown, volumes, counters, poller });
+        assignments.into_iter().for_each(|assignment| drop(worker.register_volume(assignment)));
+        worker.run(commands)
+    }
 }
 
 struct Worker {
     client: Client,
-    local_clients: Arc<LocalClients>,
-    predecessors: Arc<Predecessors>,
     shutdown: CancellationToken,
-    /// The exports that are open, attached or recently closed, by name.
-    exports: RefCell<HashMap<String, Rc<Export>>>,
+    /// The volumes that are open, attached or recently closed, by name.
+    volumes: RefCell<BTreeMap<String, Rc<AssignedVolume>>>,
     counters: RefCell<NbdCounters>,
     poller: RequestPoller,
 }
 
-/// State that all connections to one export name share.
-struct Export {
-    assignment: Assignment,
+/// State that all connections to the exports of one volume name share.
+struct AssignedVolume {
+    _assignment: Assignment,
     /// The volume that had the name when it was last opened.
-    volume_id: Cell<VolumeId>,
-    write_tracker: WriteTracker,
-    /// The handles of connections that have timed out or were reset, until the controllers have recorded them.
-    timed_out_handles: RefCell<Vec<Rc<Volume>>>,
-    /// The sessions that the controllers have recorded for those handles, by volume.
-    silent_sessions: RefCell<HashMap<VolumeId, BTreeSet<Holder>>>,
-    /// For each unidentified client's `format_key`, the latest first write of a connection.
-    first_write_times: RefCell<HashMap<String, Instant>>,
-    /// The connections of remote clients. Each can be half-open, and its client can have reconnected.
-    remote_connections: RefCell<Vec<(LocalClient, Weak<Volume>)>>,
-    /// The writable handles of `keep_export_open` that no connection has taken yet.
-    placeholders: RefCell<Vec<(LocalClient, Weak<Volume>)>>,
+    volume_id: Cell<Option<VolumeId>>,
+    /// Each export name has its own, so that a refused write under one closes no connection of another.
+    write_trackers: RefCell<BTreeMap<ExportName, Weak<WriteTracker>>>,
 }
 
-impl Export {
-    fn has_remote_connection(&self, is_selected: impl Fn(&LocalClient, &Volume) -> bool) -> bool {
-        (self.remote_connections.borrow().iter()).any(|(client, volume)| {
-            volume.upgrade().is_some_and(|volume| is_selected(client, &volume))
-        })
-    }
-
-    fn list_placeholders(&self) -> Vec<Rc<Volume>> {
-        self.placeholders.borrow().iter().filter_map(|(_, volume)| volume.upgrade()).collect()
-    }
-
-    /// Returns the handle that was kept open for `client`, if this is its reconnection. Unlike a new
-    /// handle, it is stale after a takeover, revert or deletion while the client was idle.
-    fn take_placeholder(&self, client: &LocalClient) -> Option<Rc<Volume>> {
-        let mut placeholders = self.placeholders.borrow_mut();
-        let index = placeholders.iter().position(|(other, volume)| {
-            volume.strong_count() > 0
-                && other.has_same_process_and_export(client)
-                && !other.is_idle()
-        })?;
-        placeholders.swap_remove(index).1.upgrade().inspect(|volume| volume.unmark_placeholder())
+impl AssignedVolume {
+    fn get_write_tracker(&self, name: &ExportName) -> Rc<WriteTracker> {
+        let mut trackers = self.write_trackers.borrow_mut();
+        trackers.retain(|_, tracker| tracker.strong_count() > 0);
+        let tracker: Rc<_> = trackers.get(name).and_then(Weak::upgrade).unwrap_or_default();
+        trackers.insert(name.clone(), Rc::downgrade(&tracker));
+        tracker
     }
 }
 
 impl Worker {
-    async fn run(self: Rc<Self>, mut commands: mpsc::Receiver<Command>) {
+    async fn run<S: ByteStream>(self: Rc<Self>, mut commands: mpsc::Receiver<Command<S>>) {
         let mut tasks = JoinSet::new();
-        let mut release_timer = interval(EXPORT_RELEASE_INTERVAL);
+        let mut release_timer = interval(VOLUME_RELEASE_INTERVAL);
         loop {
             tokio::select! {
                 biased;
@@ -193,7 +149,7 @@ impl Worker {
                     let Some(command) = command.flatten() else { break };
                     tasks.spawn_local(Rc::clone(&self).handle_command(command));
                 }
-                _ = release_timer.tick() => self.release_unused_exports(),
+                _ = release_timer.tick() => self.release_unused_volumes(),
             }
         }
         // A session that cannot finish must not keep the other volumes from detaching cleanly.
@@ -211,37 +167,54 @@ impl Worker {
         drop(tasks);
     }
 
-    /// The client keeps a closed volume attached for a while. Its export stays on this worker as
-    /// long, so a reconnecting guest can write without the controllers.
-    fn release_unused_exports(&self) {
-        self.exports.borrow_mut().retain(|_, export| {
-            Rc::strong_count(export) > 1 || self.client.is_attached(export.volume_id.get())
+    /// A volume stays on this worker until the end of its claims is committed, or the next worker would
+    /// take them for lost. It also stays while it is attached, so that a reconnecting guest can write
+    /// without the controllers.
+    fn release_unused_volumes(&self) {
+        self.volumes.borrow_mut().retain(|name, volume| {
+            Rc::strong_count(volume) > 1
+                || self.client.is_using_volume(name, volume.volume_id.get())
         });
     }
 
+    fn register_volume(&self, assignment: Assignment) -> Rc<AssignedVolume> {
+        let mut volumes = self.volumes.borrow_mut();
+        Rc::clone(volumes.entry(assignment.volume_name.clone()).or_insert_with(|| {
+            let (volume_id, write_trackers) = Default::default();
+            Rc::new(AssignedVolume { _assignment: assignment, volume_id, write_trackers })
+        }))
+    }
+
     /// A reply is discarded if its connection has closed meanwhile.
-    async fn handle_command(self: Rc<Self>, command: Command) {
+    async fn handle_command<S: ByteStream>(self: Rc<Self>, command: Command<S>) {
         match command {
-            Command::OpenExport(assignment, reply) => {
-                // The lookup and the handshake can take longer than `RECONNECT_TIMEOUT`.
-                let placeholders = (self.exports.borrow().get(&assignment.export_name))
-                    .map_or_else(Vec::new, |export| export.list_placeholders());
-                match self.client.open_volume(&assignment.export_name).await {
-                    Ok(volume) => {
-                        let export = self.register_export(assignment, volume.volume_id());
-                        self.serve_export(&export, Rc::new(volume), placeholders, reply).await;
-                    }
-                    Err(error) => drop(reply.send(Err(error.to_string()))),
+            Command::FindExport { assignment: _assignment, name, mut reply } => {
+                let describe_export = async || self.client.describe_export(&name).await;
+                let lookup =
+                    self.wait_for_cluster(&name, &mut reply, QUERY_TIMEOUT, describe_export);
+                let Some(result) = lookup.await else { return };
+                let _ =
+                    reply.send(result.map(|description| create_export_info(&name, description)));
+            }
+            Command::OpenExport { assignment, name, is_reconnecting, mut reply } => {
+                let assigned = self.register_volume(assignment);
+                let open_export = async || self.client.open_export(&name, is_reconnecting).await;
+                let volume = match self
+                    .wait_for_cluster(&name, &mut reply, Duration::MAX, open_export)
+                    .await
+                {
+                    Some(Ok(volume)) => volume,
+                    Some(Err(message)) => return drop(reply.send(Err(message))),
+                    None => return,
+                };
+                assigned.volume_id.set(Some(volume.volume_id()));
+                let (session_sender, session) = oneshot::channel();
+                let info = create_export_info(&name, volume.describe_export());
+                let _ = reply.send(Ok(OpenExport { info, session_sender }));
+                if let Ok(session) = session.await {
+                    self.serve_session(session, &name, &volume, &assigned.get_write_tracker(&name))
+                        .await;
                 }
-            }
-            Command::ReopenExport(assignment, client) => {
-                self.keep_export_open(assignment, &client).await;
-            }
-            Command::ReportEndedSessions => {
-                let report_states = self.local_clients.report_states(&self.client);
-                let watch_unlocks =
-                    self.local_clients.watch_unlocks(&self.client, &self.predecessors);
-                self.shutdown.run_until_cancelled(join(report_states, watch_unlocks)).await;
             }
             Command::ListExports(reply) => drop(reply.send(self.client.list_exports().await)),
             Command::GetCounters(reply) => {
@@ -251,262 +224,74 @@ impl Worker {
         }
     }
 
-    fn register_export(&self, assignment: Assignment, volume_id: VolumeId) -> Rc<Export> {
-        let mut exports = self.exports.borrow_mut();
-        let export = exports.entry(assignment.export_name.clone()).or_insert_with(|| {
-            let write_tracker = WriteTracker::default();
-            Rc::new(Export {
-                assignment,
-                volume_id: volume_id.into(),
-                write_tracker,
-                timed_out_handles: RefCell::default(),
-                silent_sessions: RefCell::default(),
-                first_write_times: RefCell::default(),
-                remote_connections: RefCell::default(),
-                placeholders: RefCell::default(),
-            })
-        });
-        export.volume_id.set(volume_id);
-        Rc::clone(export)
-    }
-
-    /// Has the export open for a client of an earlier process until it reconnects or exits.
-    async fn keep_export_open(&self, assignment: Assignment, client: &LocalClient) {
-        let open_volume = async {
-            while client.is_idle() {
-                match self.client.open_volume(&client.export_name).await {
-                    Err(error) if error.kind() == ErrorKind::Io => sleep(REOPEN_RETRY_DELAY).await,
-                    result => return result.ok().filter(|volume| client.has_target(volume)),
+    /// Repeats `look_up` for `max_wait` while the cluster is unreachable, as after a power loss: an error
+    /// would tell the client that its export does not exist. Returns `None` if the client has left, or the
+    /// gateway stops.
+    async fn wait_for_cluster<T, R>(
+        &self,
+        name: &ExportName,
+        reply: &mut oneshot::Sender<R>,
+        max_wait: Duration,
+        look_up: impl AsyncFn() -> Result<T, VolumeError>,
+    ) -> Option<Result<T, String>> {
+        let repeat_lookup = async {
+            let (start_time, mut is_logged) = (Instant::now(), false);
+            loop {
+                match look_up().await {
+                    Err(error @ VolumeError::ClusterUnreachable(_))
+                        if guard!("W5.open-waits-for-cluster")
+                            && start_time.elapsed() < max_wait =>
+                    {
+                        if !std::mem::replace(&mut is_logged, true) {
+                            tracing::warn!(export_name = %name, %error, "NBD client waits for the cluster");
+                        }
+                        sleep(LOOKUP_RETRY_DELAY).await;
+                    }
+                    result => return result,
                 }
             }
-            None
         };
-        let Some(Some(volume)) = self.shutdown.run_until_cancelled(open_volume).await else {
-            return;
-        };
-        volume.mark_placeholder();
-        let export = self.register_export(assignment, volume.volume_id());
-        let volume = Rc::new(volume);
-        if !volume.is_read_only() {
-            export.placeholders.borrow_mut().push((client.clone(), Rc::downgrade(&volume)));
-        }
-        let wait_for_client = async {
-            while client.is_idle() && client.is_running() {
-                sleep(IDLE_CHECK_INTERVAL).await;
-            }
-            if client.is_running() {
-                sleep(RECONNECT_TIMEOUT).await;
-            }
-        };
-        if self.shutdown.run_until_cancelled(wait_for_client).await.is_none() {
-            self.client.retain_open_volume(&volume);
-        }
-    }
-
-    fn create_device<'a>(&'a self, export: &'a Export, volume: &'a Volume) -> VolumeDevice<'a> {
-        VolumeDevice::new(
-            &export.assignment.export_name,
-            &self.client,
-            volume,
-            &self.predecessors,
-            &export.timed_out_handles,
-            &self.counters,
-            &self.poller,
-        )
-    }
-
-    fn is_transfer_destination(&self, client: &LocalClient) -> bool {
-        (client.find_entry(&self.client.cluster().state())).is_some_and(|entry| {
-            entry.transfer_destination.as_ref() == Some(&self.client.holder().name)
-        })
-    }
-
-    fn may_be_lost_guest(&self, export: &Export, client: &LocalClient) -> bool {
-        let may_be_stale = || {
-            client.find_entry(&self.client.cluster().state()).is_some_and(|entry| {
-                self.local_clients.lost_clients.may_be_stale(
-                    client,
-                    entry,
-                    &self.client.holder().name,
-                ) || export.has_remote_connection(|other, volume| {
-                    other.has_same_process_and_export(client)
-                        && other.open_epoch < client.open_epoch
-                        && other.unlock_count >= entry.unlock_count
-                        && volume.is_stale()
-                })
-            })
-        };
-        // This worker can know of an unlock before the one that watches for them.
-        may_be_stale() && {
-            self.local_clients.apply_unlocks(&self.client, &self.predecessors);
-            may_be_stale()
-        }
-    }
-
-    /// Ends the controllers' records of the volume's silent clients, if none is lost any more. An `Attach`
-    /// would too, but a client can reconnect and write under its earlier attachment.
-    fn close_silent_sessions(&self, export: &Export, volume: &Volume) {
-        let volume_id = volume.volume_id();
-        if self.local_clients.lost_clients.has_records(volume) {
-            return;
-        }
-        let Some(sessions) = export.silent_sessions.borrow_mut().remove(&volume_id) else { return };
-        let states = [(volume_id, ClientState::Reconnected)].into();
-        let report = ReportEndedSessions {
-            sessions,
-            states,
-            open_epochs: BTreeMap::new(),
-            is_complete: true,
-        };
-        let cluster = Rc::clone(self.client.cluster());
-        spawn_local(async move {
-            while cluster.call_controller(&report).await.is_err() {
-                sleep(REPORT_RETRY_DELAY).await;
-            }
-        });
-    }
-
-    async fn serve_export(
-        &self,
-        export: &Export,
-        volume: Rc<Volume>,
-        placeholders: Vec<Rc<Volume>>,
-        reply: oneshot::Sender<Result<OpenExport, String>>,
-    ) {
-        let export_name = &export.assignment.export_name;
-        let info = self.create_device(export, &volume).describe_export();
-        let size_bytes = info.size_bytes;
-        let (session_sender, session) = oneshot::channel();
-        let _ = reply.send(Ok(OpenExport { info, session_sender }));
-        let Ok(mut session) = session.await else { return };
-        let placeholder = (!placeholders.is_empty())
-            .then(|| LocalClient::from_session(&mut session, export_name, &volume))
-            .and_then(|client| export.take_placeholder(&client));
-        drop(placeholders);
-        let volume = &placeholder.inspect(|handle| handle.copy_lookup(&volume)).unwrap_or(volume);
-        let mut device = self.create_device(export, volume);
-        let mut client = LocalClient::from_session(&mut session, export_name, volume);
-        client.update_unlock_count(&self.client.cluster().state());
-        self.local_clients.apply_unlocks(&self.client, &self.predecessors);
-        device.admitted_epoch = self.local_clients.find_admitted_epoch(&client).unwrap_or_default();
-        device.admitted_epochs_by_session = self.local_clients.list_tcp_admitted_epochs(&client);
-        device.earlier_admission = self.local_clients.find_earlier_admission(&client);
-        device.is_report_pending.set(self.local_clients.may_be_unreported(&client));
-        if volume.is_lookup_unconfirmed() {
-            self.local_clients.mark_unconfirmed(&mut client, size_bytes);
-        }
-        device.set_client_start(client.get_start_ticks());
-        client.admitted_epoch = device.admitted_epoch;
-        let registration = self
-            .local_clients
-            .add_client(&client, volume, device.may_be_stale(), device.is_name_unlocked())
-            .await;
-        device.is_target_replaced = registration.is_target_replaced
-            || export.has_remote_connection(|other, _| other.is_former_user(&client))
-            || self.local_clients.may_be_unrecorded_former_user(
-                &client,
-                &self.client.cluster().state(),
-                &self.client.holder().name,
-                &self.predecessors,
-            );
-        if client.is_remote() {
-            let mut connections = export.remote_connections.borrow_mut();
-            connections.retain(|(_, volume)| volume.strong_count() > 0);
-            connections.push((client.clone(), Rc::downgrade(volume)));
-        }
-        device.is_former_user_running = registration.is_former_user_running;
-        let confirm_size = || self.local_clients.confirm_size(&registration);
-        if volume.is_lookup_unconfirmed() {
-            device.confirm_size.set(Some(&confirm_size));
-        }
-
-        let (lost_clients, first_write_time) = (&self.local_clients.lost_clients, Cell::new(None));
-        let record_first_write = || {
-            // The writers of a multi-attach volume coexist, so one is no evidence about another.
-            let entry = self.client.cluster().state().get_volume(volume.volume_id()).cloned();
-            if entry.is_some_and(|entry| entry.is_multi_attach) {
-                return;
-            }
-            let time = Instant::now();
-            first_write_time.set(Some(time));
-            export.first_write_times.borrow_mut().insert(client.format_key(), time);
-            lost_clients.remove_record(&client);
-            self.close_silent_sessions(export, volume);
-        };
-        // Only a pending transfer declares that a new guest is expected: an ended one can have been withdrawn.
-        let may_be_lost_guest =
-            || !self.is_transfer_destination(&client) && self.may_be_lost_guest(export, &client);
-        if !client.is_identified() {
-            device.record_first_write.set(Some(&record_first_write));
-            device.may_be_lost_guest = Some(&may_be_lost_guest);
-        }
-
-        self.counters.borrow_mut().open_connection_count += 1;
-        // A session polls its token on every pass, which takes a lock: a child token is uncontended.
-        let shutdown = self.shutdown.child_token().cancelled_owned();
-        let clear_flag = async {
-            tokio::join!(
-                self.local_clients.clear_unreported_flag(&client, &registration, volume),
-                self.local_clients.store_open_revision(&registration, volume)
-            );
-            pending::<Infallible>().await
-        };
-        let result = tokio::select! {
+        tokio::select! {
             biased;
-            result = session.serve(&device, &export.write_tracker, shutdown) => result,
-            never = clear_flag => match never {},
-        };
-        self.counters.borrow_mut().open_connection_count -= 1;
-        let (end_time, silence) = (Instant::now(), session.measure_silence() + KERNEL_TICK);
-        let is_silent = result.as_ref().is_err_and(is_silent_end);
-        let may_be_proxy_close =
-            client.may_be_proxy() && session.may_reconnect() && first_write_time.get().is_some();
-        drop(session);
-        // Returns `false` if the client has written again, which can long precede this connection's timeout.
-        let record_loss = || {
-            let latest_time = export.first_write_times.borrow().get(&client.format_key()).copied();
-            if latest_time != first_write_time.get()
-                && latest_time.is_some_and(|time| time + silence > end_time)
-            {
-                return false;
-            }
-            let mut client = client.clone();
-            client.update_unlock_count(&self.client.cluster().state());
-            lost_clients.add_record(&client, !is_silent);
-            lost_clients.store_record(&client);
-            true
-        };
-        let is_lost = (is_silent || may_be_proxy_close) && record_loss();
-        if let Err(error) = result {
-            tracing::info!(export_name, %error, "NBD connection ended with an error");
-        }
-        if is_silent && is_lost {
-            export.timed_out_handles.borrow_mut().push(Rc::clone(volume));
-            let session = self.shutdown.run_until_cancelled(volume.report_silent_user()).await;
-            export
-                .silent_sessions
-                .borrow_mut()
-                .entry(volume.volume_id())
-                .or_default()
-                .extend(session);
-            // An unlock that this gateway has seen only now can have preceded the loss.
-            if !record_loss() {
-                self.close_silent_sessions(export, volume);
-            }
-            export.timed_out_handles.borrow_mut().retain(|other| !Rc::ptr_eq(other, volume));
-        }
-        if self.shutdown.is_cancelled() {
-            self.client.retain_open_volume(volume);
-        } else {
-            let is_stale = device.may_be_stale();
-            self.local_clients.remove_client(registration, is_stale);
+            () = self.shutdown.cancelled() => None,
+            () = reply.closed() => None,
+            result = repeat_lookup => Some(result.map_err(|error| {
+                tracing::info!(export_name = %name, %error, "NBD export refused");
+                error.to_string()
+            })),
         }
     }
-}
 
-/// Neither silence nor a reset, which a firewall can send, shows that the client has ended. The kernel
-/// reports a timeout with the error number of the latest ICMP message.
-fn is_silent_end(error: &io::Error) -> bool {
-    matches!(error.kind(), ConnectionReset | TimedOut)
-        || (error.raw_os_error().is_some() && !matches!(error.kind(), BrokenPipe | NotConnected))
+    async fn serve_session<S: ByteStream>(
+        &self,
+        mut session: Session<S>,
+        name: &ExportName,
+        volume: &Volume,
+        write_tracker: &WriteTracker,
+    ) {
+        // This stays set if the task is dropped.
+        volume.set_user_lost(true);
+        // A session polls its token on every pass, which takes a lock: a child token is uncontended.
+        let stop = self.shutdown.child_token();
+        let _stop_guard = stop.drop_guard_ref();
+        if let Some(revocation) =
+            volume.wait_for_revocation().filter(|_| guard!("W1.revocation-closes-connection"))
+        {
+            let stop = stop.clone();
+            spawn_local(async move {
+                stop.run_until_cancelled(revocation).await;
+                stop.cancel();
+            });
+        }
+        let device = VolumeDevice::new(name, volume, &self.counters, &self.poller);
+        self.counters.borrow_mut().open_connection_count += 1;
+        let result = session.serve(&device, write_tracker, stop.cancelled()).await;
+        self.counters.borrow_mut().open_connection_count -= 1;
+        volume.set_user_lost(session.has_lost_client());
+        if volume.is_revoked() {
+            tracing::warn!(export_name = %name, "closed an NBD connection whose attachment was revoked");
+        } else if let Err(error) = result {
+            tracing::info!(export_name = %name, %error, "NBD connection ended with an error");
+        }
+    }
 }

@@ -14,7 +14,7 @@ pub trait BlockDevice {
 
     fn create_stamp(&self) -> Self::Stamp;
 
-    /// Reports that the client has closed without `CMD_DISC`. Its unfinished writes may then fail.
+    /// Reports that the connection has ended without `CMD_DISC`. Its unfinished writes may then fail.
     fn abandon_writes(&self);
 
     /// Returns consecutive segments whose lengths add up to `length`.
@@ -134,7 +134,7 @@ impl fmt::Display for ErrorCode {
     }
 }
 
-/// Failure of one request. The connection stays usable.
+/// Failure of one request. The connection stays usable, unless `code` is [`ErrorCode::Shutdown`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{code}: {message}")]
 pub struct RequestError {
@@ -146,5 +146,11 @@ pub struct RequestError {
 impl RequestError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }
+    }
+
+    /// Makes the server close the connection and send no further reply. QEMU then reconnects and resends
+    /// its requests, whereas it passes every error number to the guest.
+    pub fn new_disconnection(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::Shutdown, message)
     }
 }

@@ -1,16 +1,20 @@
 //! TCP and Unix stream sockets behind one type.
 
-use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{fmt, io};
 
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{Interest, Ready};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::task::coop::unconstrained;
 use tokio_util::either::Either;
+
+use crate::{ByteStream, ListenerKind};
 
 /// Without probes, a client whose host failed would keep its export open indefinitely.
 const KEEPALIVE: TcpKeepalive =
@@ -67,12 +71,55 @@ fn configure_tcp_stream(stream: TcpStream) -> io::Result<Socket> {
     Ok(Either::Left(stream))
 }
 
-/// Moves `socket` to the reactor of the calling thread's runtime.
-///
-/// Duplicating the descriptor works in place, so it also works beneath a TLS stream.
-pub(crate) fn reregister_socket(socket: &mut Socket) -> io::Result<()> {
-    *socket = duplicate_socket(socket)?;
-    Ok(())
+impl ByteStream for Socket {
+    fn get_kind(&self) -> ListenerKind {
+        let is_loopback = |address: SocketAddr| address.ip().to_canonical().is_loopback();
+        match self {
+            Self::Left(stream) if stream.local_addr().is_ok_and(is_loopback) => {
+                ListenerKind::Loopback
+            }
+            Self::Left(_) => ListenerKind::Remote,
+            Self::Right(_) => ListenerKind::Unix,
+        }
+    }
+
+    async fn register_with_thread(&mut self) -> io::Result<()> {
+        // Duplicating the descriptor works in place, so it also works beneath a TLS stream.
+        *self = duplicate_socket(self)?;
+        // Events are delivered in order, so after this socket's first event the reactor has also
+        // seen the hangup of each connection that the client closed earlier.
+        wait_until_ready(self, Interest::WRITABLE).await.map(drop)
+    }
+
+    /// Makes no system call.
+    fn has_hangup(&self) -> bool {
+        let readiness = unconstrained(wait_until_ready(self, Interest::READABLE));
+        matches!(readiness.now_or_never(), Some(Ok(ready)) if ready.is_read_closed())
+    }
+
+    /// Watches a duplicate of the descriptor, so that `self` stays available meanwhile.
+    fn wait_for_hangup(&self) -> LocalBoxFuture<'static, io::Result<()>> {
+        let duplicate = duplicate_socket(self);
+        // No urgent data is registered for, so only a hangup satisfies this interest.
+        async move { wait_until_ready(&duplicate?, Interest::PRIORITY).await.map(drop) }
+            .boxed_local()
+    }
+
+    fn shut_down_input(&self) -> io::Result<()> {
+        SockRef::from(&get_descriptor(self)).shutdown(Shutdown::Read)
+    }
+
+    #[allow(unsafe_code)]
+    fn count_unacknowledged_bytes(&self) -> io::Result<usize> {
+        let Self::Left(stream) = self else { return Ok(0) };
+        stream.take_error()?.map_or(Ok(()), Err)?;
+        let mut byte_count: libc::c_int = 0;
+        // SAFETY: `TIOCOUTQ`, which tcp(7) calls `SIOCOUTQ`, writes one `int` and has no other effect.
+        match unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) } {
+            0 => Ok(byte_count as usize),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
 }
 
 fn duplicate_socket(socket: &Socket) -> io::Result<Socket> {
@@ -90,70 +137,11 @@ fn get_descriptor(socket: &Socket) -> BorrowedFd<'_> {
     }
 }
 
-/// Makes the input end after the bytes that have arrived.
-pub(crate) fn shut_down_input(socket: &Socket) -> io::Result<()> {
-    SockRef::from(&get_descriptor(socket)).shutdown(Shutdown::Read)
-}
-
-/// Returns the number of bytes written to `stream` that its peer has not acknowledged.
-#[allow(unsafe_code)]
-pub(crate) fn count_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize> {
-    let mut byte_count: libc::c_int = 0;
-    // SAFETY: `TIOCOUTQ`, which tcp(7) calls `SIOCOUTQ`, writes one `int` and has no other effect.
-    match unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) } {
-        0 => Ok(byte_count as usize),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
-
-/// Returns the time since the peer's latest acknowledgement. It is also known after a reset or timeout.
-#[allow(unsafe_code)]
-pub(crate) fn measure_silence(stream: &TcpStream) -> io::Result<Duration> {
-    // SAFETY: `tcp_info` consists of integers.
-    let info: libc::tcp_info =
-        unsafe { read_socket_option(stream.as_fd(), libc::IPPROTO_TCP, libc::TCP_INFO)? };
-    Ok(Duration::from_millis(info.tcpi_last_ack_recv.into()))
-}
-
-/// # Safety
-///
-/// Every bit pattern must be a valid `T`.
-#[allow(unsafe_code)]
-pub(crate) unsafe fn read_socket_option<T>(
-    descriptor: BorrowedFd<'_>,
-    level: libc::c_int,
-    name: libc::c_int,
-) -> io::Result<T> {
-    let (mut value, mut length) = (MaybeUninit::<T>::zeroed(), size_of::<T>() as libc::socklen_t);
-    // SAFETY: The kernel writes at most `length` bytes to `value`, whose other bytes are zeros.
-    unsafe {
-        match libc::getsockopt(
-            descriptor.as_raw_fd(),
-            level,
-            name,
-            value.as_mut_ptr().cast(),
-            &raw mut length,
-        ) {
-            0 => Ok(value.assume_init()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    }
-}
-
-pub(crate) async fn wait_until_ready(socket: &Socket, interest: Interest) -> io::Result<Ready> {
+async fn wait_until_ready(socket: &Socket, interest: Interest) -> io::Result<Ready> {
     match socket {
         Either::Left(stream) => stream.ready(interest).await,
         Either::Right(stream) => stream.ready(interest).await,
     }
-}
-
-/// Completes once the peer has closed its side, however much input is unread.
-///
-/// It watches a duplicate of the descriptor, so that `socket` stays available meanwhile.
-pub(crate) fn wait_for_hangup(socket: &Socket) -> impl Future<Output = io::Result<()>> + use<> {
-    let duplicate = duplicate_socket(socket);
-    // No urgent data is registered for, so only a hangup satisfies this interest.
-    async move { wait_until_ready(&duplicate?, Interest::PRIORITY).await.map(drop) }
 }
 
 #[cfg(test)]

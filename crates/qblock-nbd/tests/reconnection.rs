@@ -16,7 +16,8 @@ use tokio::time::sleep;
 use tokio_util::either::Either;
 
 use crate::support::raw_client::{
-    CMD_DISC, CMD_FLUSH, EIO, RawClient, encode_request, encode_write,
+    CMD_DISC, CMD_FLUSH, EIO, OPT_INFO, OPT_LIST, RawClient, encode_export_query, encode_request,
+    encode_write,
 };
 use crate::support::test_server::{run_with_server, wait_until};
 
@@ -301,20 +302,97 @@ async fn discards_write_of_closed_tcp_connection_that_arrives_with_disconnect_co
 }
 
 #[tokio::test]
-async fn refuses_original_from_open_tcp_connection_once_its_resent_copy_is_overwritten() {
+async fn closes_replaceable_connection_without_applying_write_that_overlaps_newer_connection() {
+    for (is_tcp, has_id) in [(true, false), (true, true), (false, false), (false, true)] {
+        run_with_server(async |server| {
+            let address = if is_tcp { &server.tcp_address } else { &server.unix_address };
+            // Like a proxy, this socket stays open after the new connection has started.
+            let mut old_client = match has_id {
+                true => RawClient::open_export(address, "disk/id").await,
+                false => RawClient::open_as_qemu(address, "disk").await,
+            };
+            assert_eq!(old_client.send_request(&encode_write(3, b"one")).await, 0);
+            let new_client = server.connect_client().await;
+            new_client.write(3, Bytes::from("new")).await.unwrap();
+            assert_eq!(old_client.send_request(&encode_write(0, b"one")).await, 0);
+
+            old_client.send_bytes(&encode_write(2, b"two")).await;
+
+            old_client.assert_closed().await;
+            assert_eq!(new_client.read(0, 6).await.unwrap(), "onenew");
+            wait_until(|| *server.losses.borrow() == [true]).await;
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn serves_newer_replaceable_connection_after_write_of_older_one() {
     run_with_server(async |server| {
-        // Like a proxy, this socket stays open after the new connection has started.
-        let mut old_client = RawClient::open_export(&server.tcp_address, "disk").await;
-        let new_client = server.connect_client().await;
-        for (offset, data) in [(0, "one"), (3, "two"), (3, "new")] {
-            new_client.write(offset, Bytes::from(data)).await.unwrap();
-        }
+        let mut old_client = RawClient::open_as_qemu(&server.tcp_address, "disk").await;
+        assert_eq!(old_client.send_request(&encode_write(0, b"old")).await, 0);
+        let mut new_client = RawClient::open_as_qemu(&server.tcp_address, "disk").await;
 
-        assert_eq!(old_client.send_request(&encode_write(0, b"one")).await, 0);
-        assert_eq!(old_client.send_request(&encode_write(3, b"two")).await, EIO);
+        assert_eq!(old_client.send_request(&encode_write(0, b"old")).await, 0);
+        assert_eq!(new_client.send_request(&encode_write(0, b"new")).await, 0);
 
-        assert_eq!(new_client.read(0, 6).await.unwrap(), "onenew");
-        assert_eq!(old_client.send_request(&encode_write(3, b"two")).await, 0);
+        assert_eq!(server.connect_client().await.read(0, 3).await.unwrap(), "new");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn loses_client_that_closes_without_disconnect_command_only_if_it_negotiated_as_qemu() {
+    for (is_qemu, sends_disconnect) in [(true, false), (true, true), (false, false), (false, true)]
+    {
+        run_with_server(async |server| {
+            let mut client = match is_qemu {
+                true => RawClient::open_as_qemu(&server.tcp_address, "disk").await,
+                false => RawClient::open_export(&server.tcp_address, "disk").await,
+            };
+            if sends_disconnect {
+                client.send_bytes(&encode_request(CMD_DISC, 0, 0, 0)).await;
+            }
+
+            drop(client);
+
+            wait_until(|| !server.losses.borrow().is_empty()).await;
+            assert_eq!(*server.losses.borrow(), [is_qemu && !sends_disconnect]);
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn loses_no_client_whose_loopback_connection_is_reset_but_each_one_at_shutdown() {
+    run_with_server(async |server| {
+        let mut client = RawClient::open_export(&server.tcp_address, "disk").await;
+        client.send_bytes(&encode_write(0, b"x")).await;
+        // A close with unread input sends a reset.
+        client.socket.read_u8().await.unwrap();
+        drop(client);
+        wait_until(|| server.losses.borrow().len() == 1).await;
+        let _client = RawClient::open_export(&server.unix_address, "disk").await;
+
+        server.shutdown.cancel();
+
+        wait_until(|| server.losses.borrow().len() == 2).await;
+        assert_eq!(*server.losses.borrow(), [false, true]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn opens_export_only_for_option_that_selects_it() {
+    run_with_server(async |server| {
+        let mut client = RawClient::connect(&server.unix_address).await;
+        client.send_option(OPT_LIST, &[]).await;
+        client.send_option(OPT_INFO, &encode_export_query(b"disk")).await;
+        assert_eq!(server.open_count.get(), 0);
+
+        RawClient::open_as_qemu(&server.unix_address, "disk").await;
+
+        assert_eq!(server.open_count.get(), 1);
     })
     .await;
 }

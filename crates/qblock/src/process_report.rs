@@ -65,6 +65,14 @@ impl<'a> ProcessReporter<'a> {
         }
     }
 
+    /// Ends a gateway's recorded stop, so that commands wait for its claims again. Without a leader it gives
+    /// up, and each open then announces itself to the nodes (W5, W9).
+    pub async fn report_start(&self) {
+        let request = ReportProcess { report: Some(self.create_report().await) };
+        let result = timeout(REPORT_INTERVAL, self.cluster.call_controller(&request)).await;
+        tracing::debug!(has_reply = result.is_ok(), "reported the start");
+    }
+
     /// Tells the controllers that the process stops on purpose, so that it does not count as down.
     pub async fn report_shutdown(&self) {
         let request = ReportProcess { report: None };

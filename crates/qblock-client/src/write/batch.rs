@@ -22,7 +22,7 @@ use super::third_member::CommittedWrite;
 use crate::admission::RequestCost;
 use crate::block_range::get_touched_indexes;
 use crate::volume_state::VolumeState;
-use crate::{RequestStamp, VolumeError};
+use crate::{ErrorKind, RequestStamp, VolumeError};
 
 pub(crate) struct WriteRequest {
     stamp: RequestStamp,
@@ -127,15 +127,11 @@ impl VolumeState {
             return self.run_separately(batch, false).await;
         }
         let result = self.apply_requests(&batch.requests, false).await;
-        // Some of the merged requests may fit by themselves, or have a later stamp.
+        // Some of the merged requests may fit by themselves, or be of another handle.
         let needs_separate_attempts = batch.requests.len() > 1
-            && matches!(
-                result,
-                Err(VolumeError::OutOfSpace { .. }
-                    | VolumeError::PoolFull { .. }
-                    | VolumeError::StaleHandle
-                    | VolumeError::StaleRequest { .. })
-            );
+            && result.as_ref().is_err_and(|error| {
+                matches!(error.kind(), ErrorKind::OutOfSpace | ErrorKind::NotPermitted)
+            });
         if needs_separate_attempts {
             return self.run_separately(batch, true).await;
         }

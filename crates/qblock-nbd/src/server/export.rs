@@ -7,14 +7,27 @@ use crate::wire::export_flag;
 pub trait ExportCatalog {
     fn list_exports(&self) -> impl Future<Output = Result<Vec<String>, String>>;
 
-    /// A session is for the export of the last call.
+    /// Describes an export for an option that does not select it.
     fn find_export(&self, name: &str) -> impl Future<Output = Result<ExportInfo, String>>;
+
+    /// Selects the export of the session. After a success, negotiation makes no further call. It waits
+    /// for the result as long as the client does.
+    ///
+    /// `is_reconnecting` is whether the client has negotiated as QEMU does, which reconnects and resends
+    /// its requests by itself.
+    fn open_export(
+        &self,
+        name: &str,
+        is_reconnecting: bool,
+    ) -> impl Future<Output = Result<ExportInfo, String>>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExportInfo {
     pub size_bytes: u64,
     pub is_read_only: bool,
+    /// If not, the name identifies one client, whose newer connection replaces its older ones (W7).
+    pub allows_multi_conn: bool,
     /// A power of two of at least 512. Requests of any alignment are served.
     pub preferred_block_bytes: u32,
     /// Requests above it are still served, up to [`MAX_PAYLOAD_BYTES`](crate::MAX_PAYLOAD_BYTES).
@@ -29,22 +42,30 @@ pub struct SessionParameters {
     pub export: ExportInfo,
     pub has_structured_replies: bool,
     pub contexts: Vec<MetadataContext>,
-    pub has_requested_block_sizes: bool,
+    /// See [`ExportCatalog::open_export`].
+    pub is_reconnecting: bool,
 }
 
 impl SessionParameters {
+    /// Returns whether the connection is closed once a newer one has written the same range (W7).
+    pub fn is_replaceable(&self) -> bool {
+        self.is_reconnecting || !self.export.allows_multi_conn
+    }
+
     /// Returns the export size followed by the transmission flags.
     pub fn encode_export(&self) -> Vec<u8> {
         let mut flags = export_flag::HAS_FLAGS
             | export_flag::SEND_FLUSH
             | export_flag::SEND_FUA
-            | export_flag::CAN_MULTI_CONN
             | export_flag::SEND_CACHE;
         flags |= if self.export.is_read_only {
             export_flag::READ_ONLY
         } else {
             export_flag::SEND_TRIM | export_flag::SEND_WRITE_ZEROES | export_flag::SEND_FAST_ZERO
         };
+        if self.export.allows_multi_conn {
+            flags |= export_flag::CAN_MULTI_CONN;
+        }
         if self.has_structured_replies {
             flags |= export_flag::SEND_DF;
         }

@@ -7,7 +7,6 @@ mod negotiation;
 mod probe;
 mod reply;
 mod request;
-mod resend_filter;
 mod revocation;
 mod session;
 mod tls;

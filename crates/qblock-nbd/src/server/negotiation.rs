@@ -1,36 +1,44 @@
 //! The handshake and option phase.
 
+use std::time::Duration;
 use std::{io, iter};
 
 use bytes::{Buf, BufMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
 use super::block_status::{MetadataContext, get_context_id};
 use super::export::{ExportCatalog, SessionParameters};
 use super::session::Session;
-use super::tls::Stream;
-use crate::Socket;
+use super::tls::{Stream, get_socket};
+use crate::ByteStream;
 use crate::wire::{
     INIT_MAGIC, MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, OPTION_MAGIC, OPTION_REPLY_MAGIC, check_magic,
     create_protocol_error, encode_string, handshake_flag, info, option, option_reply,
 };
 
+/// Limits the handshake, without the time for which the client waits for the catalog.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Watching for a hangup takes a descriptor, so only a slow call to the catalog does it.
+const HANGUP_CHECK_DELAY: Duration = Duration::from_secs(1);
 const MAX_OPTION_BYTES: u32 = 64 << 10;
 const EXPORT_NAME_PADDING_BYTES: usize = 124;
 
 /// Runs the handshake until the client selects an export. Returns `None` if it leaves instead.
 ///
 /// With `tls_acceptor`, nothing about any export is disclosed before TLS is established. No input
-/// beyond the last option is read. The caller should apply a timeout.
-pub async fn negotiate<C: ExportCatalog>(
-    socket: Socket,
+/// beyond the last option is read.
+pub async fn negotiate<S: ByteStream, C: ExportCatalog>(
+    socket: S,
     catalog: &C,
     tls_acceptor: Option<&TlsAcceptor>,
-) -> io::Result<Option<Session>> {
+) -> io::Result<Option<Session<S>>> {
+    let mut deadline = Instant::now() + CLIENT_TIMEOUT;
     let mut stream = Either::Left(socket);
-    let Some(client_flags) = exchange_greeting(&mut stream).await? else { return Ok(None) };
+    let greeting = timeout_at(deadline, exchange_greeting(&mut stream));
+    let Some(client_flags) = greeting.await?? else { return Ok(None) };
     let needs_padding = client_flags & handshake_flag::NO_ZEROES == 0;
     let tls_state = tls_acceptor.map_or(TlsState::Disabled, TlsState::Required);
     let mut negotiation = Negotiation {
@@ -41,8 +49,19 @@ pub async fn negotiate<C: ExportCatalog>(
         selection: None,
         output: Vec::new(),
     };
-    while let Some((option, payload)) = read_option(&mut stream).await? {
-        let transition = match negotiation.handle_option(option, payload.as_deref()).await {
+    while let Some((option, payload)) = timeout_at(deadline, read_option(&mut stream)).await?? {
+        let start_time = Instant::now();
+        let wait_for_hangup = async {
+            sleep(HANGUP_CHECK_DELAY).await;
+            get_socket(&mut stream).wait_for_hangup().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = negotiation.handle_option(option, payload.as_deref()) => result,
+            result = wait_for_hangup => return result.map(|()| None),
+        };
+        deadline += start_time.elapsed();
+        let transition = match result {
             Ok(transition) => transition,
             // This option has no error reply.
             Err(error) if option == option::EXPORT_NAME => {
@@ -59,14 +78,14 @@ pub async fn negotiate<C: ExportCatalog>(
             stream.flush().await
         };
         // A client need not wait for the reply to `OPT_ABORT`.
-        let Some(()) = ignore_hangup(send_replies.await)? else { break };
+        let Some(()) = ignore_hangup(timeout_at(deadline, send_replies).await?)? else { break };
         stream = match (transition, stream) {
             (Some(Transition::Abort), _) => break,
             (Some(Transition::Transmit(parameters)), stream) => {
                 return Ok(Some(Session::new(stream, parameters)));
             }
             (Some(Transition::StartTls(acceptor)), Either::Left(socket)) => {
-                Either::Right(Box::new(acceptor.accept(socket).await?))
+                Either::Right(Box::new(timeout_at(deadline, acceptor.accept(socket)).await??))
             }
             (_, stream) => stream,
         };
@@ -75,7 +94,7 @@ pub async fn negotiate<C: ExportCatalog>(
 }
 
 /// Returns the client's flags, or `None` if it only probed the port.
-async fn exchange_greeting(stream: &mut Stream) -> io::Result<Option<u16>> {
+async fn exchange_greeting(stream: &mut Stream<impl ByteStream>) -> io::Result<Option<u16>> {
     let mut greeting = Vec::new();
     greeting.put_u64(INIT_MAGIC);
     greeting.put_u64(OPTION_MAGIC);
@@ -100,7 +119,9 @@ fn ignore_hangup<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// Returns the next option, with its payload unless that exceeds `MAX_OPTION_BYTES`.
-async fn read_option(stream: &mut Stream) -> io::Result<Option<(u32, Option<Vec<u8>>)>> {
+async fn read_option(
+    stream: &mut Stream<impl ByteStream>,
+) -> io::Result<Option<(u32, Option<Vec<u8>>)>> {
     let mut header = [0; 16];
     let Some(_) = ignore_hangup(stream.read_exact(&mut header).await)? else { return Ok(None) };
     let mut header = &header[..];
@@ -126,6 +147,12 @@ enum TlsState<'a> {
     /// No option takes effect in this state, so the upgrade has no earlier state to reset.
     Required(&'a TlsAcceptor),
     Established,
+}
+
+#[derive(Clone, Copy)]
+enum Lookup {
+    Find,
+    Open { has_requested_block_sizes: bool },
 }
 
 /// What follows once the replies to an option are sent.
@@ -241,7 +268,11 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         Ok(())
     }
 
-    async fn find_export(&self, name: &[u8]) -> Result<SessionParameters, OptionError> {
+    async fn resolve_export(
+        &self,
+        name: &[u8],
+        lookup: Lookup,
+    ) -> Result<SessionParameters, OptionError> {
         if name.len() > MAX_STRING_BYTES {
             let message = format!("the export name exceeds {MAX_STRING_BYTES} bytes");
             return Err(OptionError::new(option_reply::ERR_TOO_BIG, message));
@@ -249,23 +280,27 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         let text = str::from_utf8(name).map_err(|_| {
             OptionError::new(option_reply::ERR_INVALID, "the export name is not valid UTF-8")
         })?;
-        let export = (self.catalog.find_export(text).await)
-            .map_err(|message| OptionError::new(option_reply::ERR_UNKNOWN, message))?;
-        let has_structured_replies = self.has_structured_replies;
         let contexts = match &self.selection {
             Some((selected_name, contexts)) if selected_name == name => contexts.clone()?,
             _ => Vec::new(),
         };
-        Ok(SessionParameters {
-            export,
-            has_structured_replies,
-            contexts,
-            has_requested_block_sizes: false,
-        })
+        let (export, is_reconnecting) = match lookup {
+            Lookup::Find => (self.catalog.find_export(text).await, false),
+            Lookup::Open { has_requested_block_sizes } => {
+                // QEMU always asks for the block sizes and a metadata context.
+                let is_reconnecting = has_requested_block_sizes && !contexts.is_empty();
+                (self.catalog.open_export(text, is_reconnecting).await, is_reconnecting)
+            }
+        };
+        let export =
+            export.map_err(|message| OptionError::new(option_reply::ERR_UNKNOWN, message))?;
+        let has_structured_replies = self.has_structured_replies;
+        Ok(SessionParameters { export, has_structured_replies, contexts, is_reconnecting })
     }
 
     async fn select_export(&mut self, name: &[u8]) -> Result<Transition<'a>, OptionError> {
-        let parameters = self.find_export(name).await?;
+        let lookup = Lookup::Open { has_requested_block_sizes: false };
+        let parameters = self.resolve_export(name, lookup).await?;
         self.output.extend(parameters.encode_export());
         if self.needs_padding {
             self.output.put_bytes(0, EXPORT_NAME_PADDING_BYTES);
@@ -283,10 +318,14 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         if payload.len() != usize::from(request_count) * size_of::<u16>() {
             return Err(OptionError::new_malformed());
         }
-        let mut parameters = self.find_export(name).await?;
-        parameters.has_requested_block_sizes = payload
+        let has_requested_block_sizes = payload
             .chunks(size_of::<u16>())
             .any(|request| request == info::BLOCK_SIZE.to_be_bytes());
+        let lookup = match option {
+            option::GO => Lookup::Open { has_requested_block_sizes },
+            _ => Lookup::Find,
+        };
+        let parameters = self.resolve_export(name, lookup).await?;
 
         // Clients ignore information that they did not request.
         let export = [&info::EXPORT.to_be_bytes()[..], &parameters.encode_export()].concat();
@@ -310,7 +349,7 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         let queries: Vec<_> =
             (0..query_count).map(|_| take_string(&mut payload)).collect::<Result<_, _>>()?;
         check_empty(payload)?;
-        let export = self.find_export(name).await.inspect_err(|error| {
+        let export = self.resolve_export(name, Lookup::Find).await.inspect_err(|error| {
             // Clients ignore this error. If the export appeared next, they would open it without contexts.
             if !is_listing {
                 self.selection = Some((name.to_vec(), Err(error.clone())));

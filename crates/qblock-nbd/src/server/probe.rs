@@ -1,4 +1,5 @@
-//! Finds out whether a TCP client has closed its socket, even if its FIN has not arrived.
+//! Finds out whether a TCP client has closed its socket, even if its FIN has not arrived. It serves the
+//! clients that W7 cannot disconnect, because they do not reconnect and can use several connections.
 //!
 //! A FIN waits behind unsent and lost data. But a closed socket answers new data with a reset, so
 //! the acknowledgement of new data proves that the socket was still open.
@@ -12,12 +13,11 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::time::{Instant, Interval, interval};
-use tokio_util::either::Either;
 
 use super::reply::ReplyQueue;
 use super::tls::{Stream, get_socket};
 use super::write_tracker::TrackedConnection;
-use crate::socket::count_unacknowledged_bytes;
+use crate::ByteStream;
 use crate::wire::RequestHeader;
 
 /// An acknowledgement causes no readiness event.
@@ -57,7 +57,7 @@ impl Probe {
     pub fn poll_confirmation(
         &mut self,
         context: &mut Context<'_>,
-        stream: &mut Stream,
+        stream: &mut Stream<impl ByteStream>,
         replies: &mut ReplyQueue,
         connection: &TrackedConnection<'_>,
     ) -> Poll<io::Result<()>> {
@@ -80,17 +80,15 @@ impl Probe {
     fn poll_acknowledgement(
         &mut self,
         context: &mut Context<'_>,
-        stream: &mut Stream,
+        stream: &mut Stream<impl ByteStream>,
         replies: &mut ReplyQueue,
     ) -> Poll<io::Result<()>> {
         loop {
             self.is_sent = self.is_sent || replies.ensure_unsent_byte();
             let is_flushed = replies.output.poll_flush(stream, context)?.is_ready();
-            if let Either::Left(socket) = get_socket(stream) {
-                socket.take_error()?.map_or(Ok(()), Err)?;
-                if self.is_sent && is_flushed && count_unacknowledged_bytes(socket)? == 0 {
-                    return Poll::Ready(Ok(()));
-                }
+            let unacknowledged_bytes = get_socket(stream).count_unacknowledged_bytes()?;
+            if self.is_sent && is_flushed && unacknowledged_bytes == 0 {
+                return Poll::Ready(Ok(()));
             }
             if ready!(self.poll_timer.poll_tick(context)) > self.deadline {
                 return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));

@@ -5,17 +5,16 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::net::IpAddr;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::future::{Fuse, LocalBoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::io::{AsyncWriteExt, Interest};
-use tokio::task::coop::{has_budget_remaining, unconstrained};
+use qblock_guard::guard;
+use tokio::io::AsyncWriteExt;
+use tokio::task::coop::has_budget_remaining;
 
 use super::export::SessionParameters;
 use super::memory_limit::MemoryAccount;
@@ -24,26 +23,24 @@ use super::reply::{ReplyQueue, Response};
 use super::request::{Request, RequestDecoder, is_modification, validate_request};
 use super::tls::{Stream, get_socket};
 use super::write_tracker::{TrackedConnection, WriteRegistration, WriteTracker};
-use crate::socket::{
-    measure_silence, reregister_socket, shut_down_input, wait_for_hangup, wait_until_ready,
-};
-use crate::tcp_peer::LoopbackPeer;
 use crate::transport::{OutputQueue, poll_input};
-use crate::unix_peer::{find_peer_inode, find_peer_process_inode};
 use crate::wire::{RequestHeader, command};
-use crate::{BlockDevice, ErrorCode, RequestError, Socket};
+use crate::{BlockDevice, ByteStream, ErrorCode, ListenerKind, RequestError, Socket};
 
 const MAX_IN_FLIGHT_REQUESTS: usize = 1024;
 
 type Completion = (RequestHeader, Result<Response, RequestError>);
 
 /// A connection that has selected an export. It can be sent to another thread.
-pub struct Session {
-    stream: Stream,
+pub struct Session<S = Socket> {
+    stream: Stream<S>,
+    kind: ListenerKind,
     parameters: SessionParameters,
     input: BytesMut,
     input_state: InputState,
     has_disconnect_command: bool,
+    /// Whether the server or the network has ended the connection, and not the client.
+    is_interrupted: bool,
     decoder: RequestDecoder,
     replies: ReplyQueue,
     /// The first failure to send. The input is still read, because it can end with `CMD_DISC`.
@@ -76,56 +73,29 @@ struct ActiveRequests<'a, D: BlockDevice, F> {
     final_writes: Option<WriteRegistration<'a>>,
 }
 
-impl Session {
-    pub(super) fn new(stream: Stream, parameters: SessionParameters) -> Self {
+impl<S: ByteStream> Session<S> {
+    pub(super) fn new(mut stream: Stream<S>, parameters: SessionParameters) -> Self {
         Self {
+            kind: get_socket(&mut stream).get_kind(),
             stream,
             replies: ReplyQueue::new(parameters.has_structured_replies),
             parameters,
             input: BytesMut::new(),
             input_state: InputState::Open,
             has_disconnect_command: false,
+            is_interrupted: false,
             decoder: RequestDecoder::default(),
             output_error: None,
             memory: MemoryAccount::new(),
         }
     }
 
-    /// Returns the process that connected to a Unix socket, or 0 if it is in another PID namespace.
-    pub fn get_peer_process_id(&mut self) -> Option<i32> {
-        let Socket::Right(stream) = get_socket(&mut self.stream) else { return None };
-        stream.peer_cred().ok()?.pid()
-    }
-
-    pub fn get_peer_address(&mut self) -> Option<IpAddr> {
-        let Socket::Left(stream) = get_socket(&mut self.stream) else { return None };
-        Some(stream.peer_addr().ok()?.ip())
-    }
-
-    /// Returns the inode of the client's Unix socket, unless it is in another network namespace.
-    pub fn find_peer_inode(&mut self) -> Option<u32> {
-        let Socket::Right(stream) = get_socket(&mut self.stream) else { return None };
-        find_peer_inode(stream).ok()?
-    }
-
-    /// Identifies the process that connected to a Unix socket, also in another PID namespace.
-    pub fn find_peer_process_inode(&mut self) -> Option<u64> {
-        let Socket::Right(stream) = get_socket(&mut self.stream) else { return None };
-        find_peer_process_inode(stream).ok()?
-    }
-
-    /// Returns the time since a TCP client's latest acknowledgement, also after `serve`.
-    pub fn measure_silence(&mut self) -> Duration {
-        let Socket::Left(stream) = get_socket(&mut self.stream) else { return Duration::ZERO };
-        measure_silence(stream).unwrap_or_default()
-    }
-
-    /// Returns whether the client has sent no `CMD_DISC`, and can be QEMU, which reconnects and resends its
-    /// requests by itself. QEMU always asks for the block sizes and a metadata context.
-    pub fn may_reconnect(&self) -> bool {
+    /// Returns whether the client of an ended session can still be running, and return with a write
+    /// that is based on what it has read (W2).
+    pub fn has_lost_client(&self) -> bool {
         !self.has_disconnect_command
-            && self.parameters.has_requested_block_sizes
-            && !self.parameters.contexts.is_empty()
+            && (self.is_interrupted
+                || (guard!("W2.reconnecting-client-is-lost") && self.parameters.is_reconnecting))
     }
 
     /// Serves requests until the client disconnects or `shutdown` completes. Every started request
@@ -133,28 +103,20 @@ impl Session {
     ///
     /// All sessions of an export must share one thread and one `write_tracker`. A resent request
     /// is then never overtaken by its original: it waits for the overlapping writes in flight, and
-    /// a session discards its unread input if its client has closed without `CMD_DISC`.
+    /// a session discards its unread input if its client has closed without `CMD_DISC`. An original
+    /// that arrives later still, as from a proxy, closes its connection with `ConnectionAborted` (W7).
     ///
     /// Requests that arrive after `shutdown` get no reply. QEMU resends those when it reconnects,
     /// whereas it would pass `ESHUTDOWN` to the guest as an I/O error.
-    ///
-    /// It fails with `ConnectionReset` only if nothing shows that the client has closed the connection.
     pub async fn serve<D: BlockDevice>(
         &mut self,
         device: &D,
         write_tracker: &WriteTracker,
         shutdown: impl Future<Output = ()>,
     ) -> io::Result<()> {
-        let socket = get_socket(&mut self.stream);
-        reregister_socket(socket)?;
-        let loopback_peer = match socket {
-            Socket::Left(stream) => LoopbackPeer::from_stream(stream),
-            Socket::Right(_) => None,
-        };
-        // Events are delivered in order, so after this socket's first event the reactor has also
-        // seen the hangup of each connection that the client closed earlier.
-        wait_until_ready(socket, Interest::WRITABLE).await?;
-        let connection = &write_tracker.add_connection(self.is_tcp());
+        get_socket(&mut self.stream).register_with_thread().await?;
+        let is_checked = self.is_tcp() || self.parameters.is_replaceable();
+        let connection = &write_tracker.add_connection(is_checked);
 
         let parameters = &self.parameters.clone();
         let start_request = |request: Request, backlog_stamp: &Option<D::Stamp>| {
@@ -181,18 +143,19 @@ impl Session {
         let mut shutdown = pin!(shutdown.fuse());
         let result = poll_fn(|context| {
             if shutdown.as_mut().poll(context).is_ready() {
+                self.is_interrupted |= matches!(self.input_state, InputState::Open);
                 self.end_input(Vec::new());
             }
             self.poll_transmission(context, connection, &mut requests, start_request)
         })
-        .await
-        .or_else(|error| {
-            let is_close = error.kind() == io::ErrorKind::ConnectionReset
-                && (self.has_disconnect_command
-                    || !self.is_tcp()
-                    || loopback_peer.is_some_and(|peer| peer.is_closed()));
+        .await;
+        let is_reset = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionReset;
+        let result = result.or_else(|error| {
+            let is_close = is_reset(&error)
+                && (self.has_disconnect_command || self.kind != ListenerKind::Remote);
             if is_close { Ok(()) } else { Err(error) }
         });
+        self.is_interrupted |= result.as_ref().is_err_and(is_interruption);
         connection.may_be_abandoned.set(true);
         device.abandon_writes();
         (requests.probed_write, requests.held_write) = (None, None);
@@ -288,8 +251,7 @@ impl Session {
             }
             if input_end.is_none() && probed_write.is_none() {
                 let socket = get_socket(&mut self.stream);
-                let hangup =
-                    hangup.get_or_insert_with(|| wait_for_hangup(socket).boxed_local().fuse());
+                let hangup = hangup.get_or_insert_with(|| socket.wait_for_hangup().fuse());
                 if matches!(hangup.poll_unpin(context), Poll::Ready(Ok(()))) && self.begin_closing()
                 {
                     continue;
@@ -297,6 +259,12 @@ impl Session {
             }
             while let Poll::Ready(Some((header, result))) = in_flight.poll_next_unpin(context) {
                 self.memory.remove_request(&header);
+                if let Err(RequestError { code: ErrorCode::Shutdown, message }) = result {
+                    return Poll::Ready(Err(io::Error::new(
+                        io::ErrorKind::ConnectionAborted,
+                        message,
+                    )));
+                }
                 self.replies.push_reply(&header, result);
             }
             let flush = self.poll_replies(context);
@@ -313,7 +281,7 @@ impl Session {
             }
             let is_open = matches!(self.input_state, InputState::Open)
                 && probed_write.is_none()
-                && !has_hangup(&mut self.stream);
+                && !get_socket(&mut self.stream).has_hangup();
             connection.may_be_abandoned.set(!is_open);
             return Poll::Pending;
         }
@@ -345,7 +313,7 @@ impl Session {
         let was_open = self.begin_closing();
         if was_open {
             // This fails only for a socket that is reset, whose input has ended as well.
-            shut_down_input(get_socket(&mut self.stream)).ok();
+            get_socket(&mut self.stream).shut_down_input().ok();
         }
         was_open
     }
@@ -360,15 +328,16 @@ impl Session {
     }
 
     /// Returns whether `request` is a write that its client may have abandoned by a close that has
-    /// not arrived. The close of a Unix socket arrives at once.
-    fn may_miss_hangup(&mut self, request: &Request) -> bool {
+    /// not arrived. The close of a Unix socket arrives at once, and W7 needs no such evidence.
+    fn may_miss_hangup(&self, request: &Request) -> bool {
         is_modification(request.header.command)
             && matches!(self.input_state, InputState::Open)
             && self.is_tcp()
+            && !self.parameters.is_replaceable()
     }
 
-    fn is_tcp(&mut self) -> bool {
-        matches!(get_socket(&mut self.stream), Socket::Left(_))
+    fn is_tcp(&self) -> bool {
+        self.kind != ListenerKind::Unix
     }
 
     fn has_capacity(&mut self, in_flight_count: usize) -> bool {
@@ -409,7 +378,9 @@ impl Session {
                 // The socket's receive buffer bounds the size of `requests`.
                 InputState::Closing(requests) => requests.push(request),
                 _ if is_disconnect => self.end_input(Vec::new()),
-                _ if is_modification(request.header.command) && has_hangup(&mut self.stream) => {
+                _ if is_modification(request.header.command)
+                    && get_socket(&mut self.stream).has_hangup() =>
+                {
                     self.input_state = InputState::Closing(vec![request]);
                 }
                 _ => return Poll::Ready(Ok(Some(request))),
@@ -433,10 +404,14 @@ impl Session {
     }
 }
 
-/// Returns whether the reactor has seen the client close its side. Makes no system call.
-fn has_hangup(stream: &mut Stream) -> bool {
-    let readiness = unconstrained(wait_until_ready(get_socket(stream), Interest::READABLE));
-    matches!(readiness.now_or_never(), Some(Ok(ready)) if ready.is_read_closed())
+/// Returns whether a client can outlive a connection that has failed with `error`. The kernel reports a
+/// timeout with the error number of the latest ICMP message, and a reset after the client's close as `EPIPE`.
+fn is_interruption(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, NotConnected, TimedOut};
+    guard!("W2.interrupted-client-is-lost")
+        && (matches!(error.kind(), ConnectionAborted | ConnectionReset | TimedOut)
+            || (error.raw_os_error().is_some()
+                && !matches!(error.kind(), BrokenPipe | NotConnected)))
 }
 
 async fn execute_request<D: BlockDevice>(
@@ -448,27 +423,26 @@ async fn execute_request<D: BlockDevice>(
 ) -> Result<Response, RequestError> {
     validate_request(&request.header, parameters)?;
     // The device orders writes as they start, so no `await` may separate this check from the write.
-    if is_modification(request.header.command)
-        && connection.is_overtaken.get()
-        && connection.overlaps_successor_write(&request.header)
-    {
-        let message = "this connection was closed, and a newer one has written to the same range";
-        return Err(RequestError::new(ErrorCode::Io, message));
-    }
-    if is_modification(request.header.command) && !connection.admit_write(&request) {
-        let message = "a newer connection has sent the same write and then overwritten its range, \
-                       so this one can be a delayed original; repeat it if it is not";
-        return Err(RequestError::new(ErrorCode::Io, message));
+    if is_modification(request.header.command) {
+        let is_replaceable = guard!("W7.close-after-overlap") && parameters.is_replaceable();
+        if (is_replaceable || connection.is_overtaken.get())
+            && connection.overlaps_successor_write(&request.header)
+        {
+            let message = "a newer connection has written to the same range";
+            return Err(match is_replaceable {
+                true => RequestError::new_disconnection(message),
+                false => RequestError::new(
+                    ErrorCode::Io,
+                    format!("this connection was closed, and {message}"),
+                ),
+            });
+        }
+        connection.record_write(&request.header);
     }
     let Request { header, payload } = request;
     let RequestHeader { command, offset, length, .. } = header;
     match (command, stamp) {
-        (command::READ, _) => {
-            return connection
-                .track_read(device.read(offset, length))
-                .await
-                .map(Response::Segments);
-        }
+        (command::READ, _) => return device.read(offset, length).await.map(Response::Segments),
         (command::BLOCK_STATUS, _) => {
             let contexts = parameters.contexts.iter();
             let lists = contexts.map(|context| context.list_descriptors(device, &header));

@@ -15,10 +15,9 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
 use super::revocation::{RevocationVerifier, RevokedCertificates};
-use crate::Socket;
 
 /// A connection before or after `OPT_STARTTLS`.
-pub type Stream = Either<Socket, Box<TlsStream<Socket>>>;
+pub type Stream<S> = Either<S, Box<TlsStream<S>>>;
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot load the NBD TLS file {path:?}: {reason}")]
@@ -27,7 +26,7 @@ pub struct TlsError {
     reason: Box<dyn Error + Send + Sync>,
 }
 
-pub fn get_socket(stream: &mut Stream) -> &mut Socket {
+pub fn get_socket<S>(stream: &mut Stream<S>) -> &mut S {
     match stream {
         Either::Left(socket) => socket,
         Either::Right(tls_stream) => tls_stream.get_mut().0,

@@ -7,8 +7,7 @@ use std::rc::Rc;
 
 use tokio::sync::Notify;
 
-use super::request::{Request, is_modification};
-use super::resend_filter::{MAX_RESENT_WRITES, ResendFilter, ResendMatch};
+use super::request::is_modification;
 use super::written_ranges::WrittenRanges;
 use crate::wire::RequestHeader;
 
@@ -26,10 +25,9 @@ pub struct WriteTracker {
     newest_writer_sequence: Cell<u64>,
     /// The latest write that was the first of its connection.
     latest_first_write_sequence: Cell<u64>,
-    /// The starts of the open TCP connections.
-    tcp_sequences: RefCell<BTreeSet<u64>>,
-    resend_filter: RefCell<ResendFilter>,
-    /// The writes of the connections that started after an open TCP connection.
+    /// The starts of the open connections whose writes are checked against `written_ranges`.
+    checked_sequences: RefCell<BTreeSet<u64>>,
+    /// The writes of the connections that started after one of those.
     written_ranges: RefCell<WrittenRanges>,
 }
 
@@ -45,11 +43,8 @@ pub(super) struct TrackedConnection<'a> {
     first_write_sequence: OnceCell<u64>,
     /// The connection's latest write, or else its start.
     latest_sequence: Cell<u64>,
-    /// The latest request that was no original of a resent one, or else the connection's start.
-    live_sequence: Cell<u64>,
     /// No connection that started by this sequence is a successor, because the client was open later.
     confirmed_sequence: Cell<u64>,
-    write_count: Cell<usize>,
     /// Whether the client may have closed this connection before it opened a newer one that has written.
     pub is_overtaken: Cell<bool>,
     /// False while the connection is open and has seen no hangup.
@@ -57,17 +52,15 @@ pub(super) struct TrackedConnection<'a> {
 }
 
 impl WriteTracker {
-    pub(super) fn add_connection(&self, is_tcp: bool) -> TrackedConnection<'_> {
+    pub(super) fn add_connection(&self, is_checked: bool) -> TrackedConnection<'_> {
         let start_sequence = self.take_sequence();
-        self.tcp_sequences.borrow_mut().extend(is_tcp.then_some(start_sequence));
+        self.checked_sequences.borrow_mut().extend(is_checked.then_some(start_sequence));
         TrackedConnection {
             tracker: self,
             start_sequence,
             first_write_sequence: OnceCell::new(),
             latest_sequence: Cell::new(start_sequence),
-            live_sequence: Cell::new(start_sequence),
             confirmed_sequence: Cell::new(start_sequence),
-            write_count: Cell::new(0),
             is_overtaken: Cell::new(false),
             may_be_abandoned: Rc::default(),
         }
@@ -123,41 +116,13 @@ impl TrackedConnection<'_> {
         WriteRegistration { tracker, sequence }
     }
 
-    /// Returns whether a registered write may go to the device now. It must not if a newer connection
-    /// has resent it, and its range has been overwritten since.
-    pub fn admit_write(&self, Request { header, payload }: &Request) -> bool {
-        let (tracker, range, start_sequence) =
-            (self.tracker, get_range(header), self.start_sequence);
-        let (mut filter, tcp_sequences) =
-            (tracker.resend_filter.borrow_mut(), tracker.tcp_sequences.borrow());
-        if tcp_sequences.contains(&start_sequence) {
-            match filter.match_original(&range, payload, start_sequence, self.live_sequence.get()) {
-                ResendMatch::Overwritten => return false,
-                ResendMatch::Current => {}
-                ResendMatch::Absent => self.live_sequence.set(self.latest_sequence.get()),
-            }
+    /// Records that a registered write goes to the device now.
+    pub fn record_write(&self, header: &RequestHeader) {
+        let oldest_sequence = self.tracker.checked_sequences.borrow().first().copied();
+        if oldest_sequence.is_some_and(|sequence| sequence < self.start_sequence) {
+            let ranges = &mut self.tracker.written_ranges.borrow_mut();
+            ranges.record_write(get_range(header), self.start_sequence);
         }
-        self.write_count.update(|count| count + 1);
-        let has_predecessor = tcp_sequences.first().is_some_and(|&oldest| oldest < start_sequence);
-        if has_predecessor {
-            tracker.written_ranges.borrow_mut().record_write(range.clone(), start_sequence);
-        }
-        let may_be_resent = has_predecessor && self.write_count.get() <= MAX_RESENT_WRITES;
-        let first_write_sequence = self.first_write_sequence.get().filter(|_| may_be_resent);
-        let sequences = first_write_sequence.map(|&sequence| (start_sequence, sequence));
-        filter.record_write(&range, payload, sequences);
-        true
-    }
-
-    /// Runs a read. A proxy delivers an ended client's requests at once, so a read that completes
-    /// before the connection's next write arrives counts as that of a live client.
-    pub async fn track_read<T>(&self, read: impl Future<Output = T>) -> T {
-        let sequence = self.tracker.take_sequence();
-        let result = read.await;
-        if self.latest_sequence.get() <= self.live_sequence.get() {
-            self.live_sequence.update(|live_sequence| live_sequence.max(sequence));
-        }
-        result
     }
 
     /// Waits for the overlapping writes that a predecessor of this connection may have left.
@@ -182,13 +147,12 @@ impl TrackedConnection<'_> {
 
 impl Drop for TrackedConnection<'_> {
     fn drop(&mut self) {
-        let mut tcp_sequences = self.tracker.tcp_sequences.borrow_mut();
-        tcp_sequences.remove(&self.start_sequence);
-        if tcp_sequences
+        let mut checked_sequences = self.tracker.checked_sequences.borrow_mut();
+        checked_sequences.remove(&self.start_sequence);
+        if checked_sequences
             .first()
             .is_none_or(|&oldest| oldest >= self.tracker.newest_writer_sequence.get())
         {
-            self.tracker.resend_filter.borrow_mut().clear_copies();
             self.tracker.written_ranges.take();
         }
     }

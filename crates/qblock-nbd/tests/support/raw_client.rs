@@ -43,6 +43,7 @@ pub const EINVAL: u32 = 22;
 pub const ENOSPC: u32 = 28;
 pub const ENOTSUP: u32 = 95;
 
+const INFO_BLOCK_SIZE: u8 = 3;
 const COOKIE: u64 = 0x0102_0304_0506_0708;
 
 pub fn encode_string(string: &[u8]) -> Vec<u8> {
@@ -99,6 +100,18 @@ impl RawClient {
     pub async fn open_export(address: &Address, export_name: &str) -> Self {
         let mut client = Self::connect(address).await;
         client.select_export(export_name).await;
+        client
+    }
+
+    /// Negotiates as QEMU does. Successful writes still get simple replies.
+    pub async fn open_as_qemu(address: &Address, export_name: &str) -> Self {
+        let mut client = Self::connect(address).await;
+        client.send_option(OPT_STRUCTURED_REPLY, &[]).await;
+        let query = encode_context_query(export_name, &["base:allocation"]);
+        client.send_option(OPT_SET_META_CONTEXT, &query).await;
+        let query =
+            [encode_string(export_name.as_bytes()), vec![0, 1, 0, INFO_BLOCK_SIZE]].concat();
+        assert_eq!(client.send_option(OPT_GO, &query).await, [REP_INFO, REP_INFO, REP_ACK]);
         client
     }
 

@@ -1,4 +1,5 @@
-//! A server on the test's own thread that exports one memory device as `disk` and `read-only`.
+//! A server on the test's own thread that exports one memory device as `disk` and `read-only`, and as
+//! `disk/id` without multi-conn.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -31,6 +32,9 @@ pub struct TestServer {
     pub tls_acceptor: RefCell<Option<TlsAcceptor>>,
     /// Whether the exports can be found.
     pub has_exports: Cell<bool>,
+    pub open_count: Cell<usize>,
+    /// `Session::has_lost_client` of each ended session.
+    pub losses: RefCell<Vec<bool>>,
     pub shutdown: CancellationToken,
     write_tracker: WriteTracker,
 }
@@ -48,6 +52,8 @@ pub async fn run_with_server(test: impl AsyncFnOnce(&TestServer)) {
         tcp_address: Address::Tcp(tcp_listener.local_addr().unwrap()),
         tls_acceptor: RefCell::default(),
         has_exports: Cell::new(true),
+        open_count: Cell::new(0),
+        losses: RefCell::default(),
         shutdown: CancellationToken::new(),
         write_tracker: WriteTracker::default(),
     });
@@ -106,7 +112,10 @@ impl TestServer {
         let Some(mut session) = negotiate(socket, &*self, tls_acceptor.as_ref()).await? else {
             return Ok(());
         };
-        session.serve(&self.device, &self.write_tracker, self.shutdown.cancelled()).await
+        let result =
+            session.serve(&self.device, &self.write_tracker, self.shutdown.cancelled()).await;
+        self.losses.borrow_mut().push(session.has_lost_client());
+        result
     }
 }
 
@@ -115,13 +124,19 @@ impl ExportCatalog for TestServer {
         Ok(vec!["disk".into(), "read-only".into()])
     }
 
+    async fn open_export(&self, name: &str, _: bool) -> Result<ExportInfo, String> {
+        self.open_count.update(|count| count + 1);
+        self.find_export(name).await
+    }
+
     async fn find_export(&self, name: &str) -> Result<ExportInfo, String> {
-        if !self.has_exports.get() || !matches!(name, "disk" | "read-only") {
+        if !self.has_exports.get() || !matches!(name, "disk" | "disk/id" | "read-only") {
             return Err(format!("no export is named {name:?}"));
         }
         Ok(ExportInfo {
             size_bytes: DEVICE_BYTES,
             is_read_only: name == "read-only",
+            allows_multi_conn: name != "disk/id",
             preferred_block_bytes: 64 << 10,
             advertised_max_payload_bytes: 2 << 20,
             dirty_bitmap_names: Vec::new(),

@@ -123,16 +123,11 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
 
     start_heap_prefaulting();
     let termination = listen_for_termination()?;
-    let predecessors_path = directory.path().join("displaced-sessions.txt");
-    let clients_directory = directory.path().join("nbd-clients");
-    let config = GatewayConfig {
-        addresses,
-        tls_directory,
-        worker_count,
-        predecessors_path,
-        clients_directory,
-    };
+    let state_directory = directory.path().into();
+    let config = GatewayConfig { addresses, tls_directory, worker_count, state_directory };
     let gateway = Gateway::start(config, create_client).await?;
+    let reporter = reporter.with_gateway(&gateway);
+    reporter.report_start().await;
     tracing::info!(addresses = ?address_list, worker_count, "serving NBD");
     let stop = async {
         termination.await;
@@ -142,8 +137,10 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
     sd_notify::notify(&[NotifyState::Ready])?;
     tokio::select! {
         result = gateway.serve(stop) => result?,
-        error = reporter.clone().with_gateway(&gateway).run() => return Err(error),
+        error = reporter.clone().run() => return Err(error),
     }
-    reporter.report_shutdown().await;
+    if gateway.has_reported_claims() {
+        reporter.report_shutdown().await;
+    }
     Ok(())
 }

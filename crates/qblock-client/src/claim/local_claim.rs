@@ -1,0 +1,234 @@
+//! One claim as its owner sees it: its handles, its lost clients and its record in the catalog.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use qblock_protocol::message::control::{ClaimChange, ClaimStatus};
+use qblock_protocol::{
+    AccessRefusal, AttachEpoch, Claim, ClaimId, ClaimState, ClusterState, ExportTarget, Revision,
+    VolumeEntry, guard,
+};
+
+use super::store::ClaimRecord;
+use crate::handle::HandleState;
+
+/// Sequence of a loss that precedes every handle of this client.
+pub(super) const EARLIER_LOSS_SEQUENCE: u64 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Validity {
+    /// The catalog decides on its writes. From any other value, it never returns to this one.
+    Valid,
+    Displaced,
+    Locked,
+    /// The claim has left the table, and the catalog has it no longer or never will.
+    Ended,
+}
+
+pub(crate) struct LocalClaim {
+    /// It changes if the catalog turns out to have an earlier claim of this gateway.
+    pub claim_id: Cell<ClaimId>,
+    pub volume_name: String,
+    pub snapshot_name: Option<String>,
+    pub target: ExportTarget,
+    pub validity: Cell<Validity>,
+    /// What the leader has yet to learn.
+    pub(super) unreported_status: Cell<Option<ClaimStatus>>,
+    /// Counts the changes of `unreported_status`, so that a report acknowledges only what it has sent.
+    pub(super) change_count: Cell<u64>,
+    /// Whether the claim was adopted, or a report with it was sent.
+    pub(super) may_be_recorded: Cell<bool>,
+    /// `None` before the first report, and after the claim has moved because of a deletion or rename.
+    pub(super) record: Cell<Option<ClaimRecord>>,
+    /// Whether the claim was reported only after its name had got another target. The copies of that
+    /// volume's entry can lack it, so it stays in the claim file.
+    pub(super) is_late: Cell<bool>,
+    /// The attach epoch in which the claim's lock has last refused a write.
+    pub refused_epoch: Cell<Option<AttachEpoch>>,
+    handles: RefCell<Vec<Weak<HandleState>>>,
+    /// The end of the latest handle whose user is lost, and the open of the newest one that has written.
+    loss_sequence: Cell<u64>,
+    writer_sequence: Cell<u64>,
+}
+
+impl LocalClaim {
+    pub(super) fn new(change: ClaimChange) -> Rc<Self> {
+        let ClaimChange { claim_id, volume_name, snapshot_name, target, status } = change;
+        let is_displaced = status == ClaimStatus::Displaced;
+        Rc::new(Self {
+            claim_id: Cell::new(claim_id),
+            volume_name,
+            snapshot_name,
+            target,
+            validity: Cell::new(if is_displaced { Validity::Displaced } else { Validity::Valid }),
+            unreported_status: Cell::new(Some(status)),
+            change_count: Cell::new(0),
+            may_be_recorded: Cell::new(false),
+            record: Cell::new(None),
+            is_late: Cell::new(false),
+            refused_epoch: Cell::new(None),
+            handles: RefCell::default(),
+            loss_sequence: Cell::new(0),
+            writer_sequence: Cell::new(0),
+        })
+    }
+
+    pub(super) fn create_change(&self, status: ClaimStatus) -> ClaimChange {
+        ClaimChange {
+            claim_id: self.claim_id.get(),
+            volume_name: self.volume_name.clone(),
+            snapshot_name: self.snapshot_name.clone(),
+            target: self.target,
+            status,
+        }
+    }
+
+    pub fn add_handle(&self, handle: &Rc<HandleState>) {
+        self.handles.borrow_mut().push(Rc::downgrade(handle));
+        if !guard!("W2.only-write-ends-loss") {
+            self.record_writer(handle);
+        }
+    }
+
+    pub(super) fn list_handles(&self) -> Vec<Rc<HandleState>> {
+        self.handles.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub(super) fn has_handle(&self) -> bool {
+        let mut handles = self.handles.borrow_mut();
+        handles.retain(|handle| handle.strong_count() > 0);
+        !handles.is_empty()
+    }
+
+    pub fn record_loss(&self, sequence: u64) {
+        self.loss_sequence.update(|latest| latest.max(sequence));
+    }
+
+    pub fn record_writer(&self, handle: &HandleState) {
+        self.writer_sequence.update(|newest| newest.max(handle.open_sequence));
+    }
+
+    /// Only a write of a later handle ends a loss. A later open can be an inspection (W2).
+    pub(super) fn has_lost_client(&self) -> bool {
+        guard!("W2.lost-client-keeps-claim")
+            && self.loss_sequence.get() > self.writer_sequence.get()
+    }
+
+    /// A handle that cannot reconnect keeps its refusal without the claim.
+    pub(super) fn can_end(&self) -> bool {
+        let has_user = match self.validity.get() {
+            Validity::Valid => self.has_handle(),
+            Validity::Displaced => {
+                guard!("W2.reconnecting-client-keeps-displaced-claim")
+                    && self.list_handles().iter().any(|handle| handle.is_reconnecting)
+            }
+            Validity::Locked | Validity::Ended => true,
+        };
+        !self.has_lost_client() && !has_user
+    }
+
+    pub fn is_reported(&self) -> bool {
+        self.unreported_status.get().is_none()
+    }
+
+    /// Returns whether a handle is in use, or was, of which the controllers may know nothing (W5).
+    pub(super) fn has_unreported_open(&self) -> bool {
+        matches!(
+            self.unreported_status.get(),
+            Some(ClaimStatus::Opened { .. } | ClaimStatus::Displaced)
+        )
+    }
+
+    pub(super) fn set_status(&self, status: ClaimStatus) {
+        self.unreported_status.set(Some(status));
+        self.change_count.update(|count| count + 1);
+    }
+
+    /// Records an open without the leader, under the entry with `entry_revision`.
+    pub fn record_leaderless_open(&self, entry_revision: Revision) {
+        let entry_revision = guard!("W5.late-claim-is-checked", entry_revision, else Revision::MAX);
+        let status = self.unreported_status.get().filter(|_| self.has_unreported_open());
+        self.set_status(status.unwrap_or(ClaimStatus::Opened { entry_revision }));
+    }
+
+    /// Displaces the claim on its owner's own authority (W5).
+    pub fn displace_claim(&self) {
+        if self.validity.get() == Validity::Valid {
+            self.validity.set(Validity::Displaced);
+        }
+        self.set_status(ClaimStatus::Displaced);
+    }
+
+    /// Takes the identity and the staleness of `recorded`, which is this gateway's claim on the same name.
+    pub(super) fn adopt_record(&self, recorded: &Claim, entry: Option<&VolumeEntry>) {
+        if self.claim_id.replace(recorded.claim_id) != recorded.claim_id {
+            self.record_loss(guard!("W2.adopted-claim-is-lost", EARLIER_LOSS_SEQUENCE, else 0));
+        }
+        self.may_be_recorded.set(true);
+        let entry = entry.filter(|entry| entry.find_claim(recorded.claim_id).is_some());
+        self.record.set(entry.map(ClaimRecord::new));
+        self.merge_state(recorded.state);
+    }
+
+    fn merge_state(&self, state: ClaimState) {
+        match state {
+            ClaimState::Displaced => self.validity.set(Validity::Displaced),
+            ClaimState::Locked => self.validity.set(Validity::Locked),
+            ClaimState::Reader | ClaimState::Writer | ClaimState::Standby => {}
+        }
+    }
+
+    /// Follows the catalog. `gateway_name` is `None` for a client whose claims are its session's.
+    pub(super) fn observe_catalog(&self, state: &ClusterState, gateway_name: Option<&str>) {
+        let Some(record) = self.record.get() else {
+            let is_moved = self.is_reported() || state.is_volume_deleted(self.target.volume_id);
+            if is_moved {
+                self.validity.set(Validity::Displaced);
+            }
+            let find_claim = |name| {
+                state.find_gateway_claim(name, &self.volume_name, self.snapshot_name.as_deref())
+            };
+            let is_complete = state.revision() >= state.highest_revision();
+            if self.is_reported() && is_complete && gateway_name.and_then(find_claim).is_none() {
+                self.validity.set(Validity::Ended);
+            }
+            return;
+        };
+        let entry = match state.get_volume(record.volume_id) {
+            Some(entry) if !state.is_volume_omitted(entry) => Some(entry),
+            None if !state.is_volume_deleted(record.volume_id) => return,
+            _ => None,
+        };
+        match entry.map(|entry| (entry, entry.find_claim(self.claim_id.get()))) {
+            Some((entry, _)) if entry.revision < record.revision => {}
+            Some((_, Some(recorded))) => self.merge_state(recorded.state),
+            // An unlock says nothing about a client that has opened the name without its knowledge.
+            Some((entry, None)) if entry.name == self.volume_name && self.has_unreported_open() => {
+                self.record.set(None);
+                self.validity.set(Validity::Displaced);
+                self.set_status(ClaimStatus::Displaced);
+            }
+            Some((entry, None)) if entry.name == self.volume_name => {
+                self.validity.set(Validity::Ended)
+            }
+            _ => {
+                self.record.set(None);
+                self.validity.set(Validity::Displaced);
+            }
+        }
+    }
+
+    /// Fails if the claim can never write again, whatever the catalog says.
+    pub fn check_validity(&self, client_name: &str) -> Result<(), AccessRefusal> {
+        let state = match self.validity.get() {
+            Validity::Valid => return Ok(()),
+            Validity::Ended => {
+                return Err(AccessRefusal::ClaimEnded { name: self.volume_name.clone() });
+            }
+            Validity::Displaced => ClaimState::Displaced,
+            Validity::Locked => ClaimState::Locked,
+        };
+        let (name, client_name) = (self.volume_name.clone(), client_name.into());
+        Err(AccessRefusal::StaleClaim { name, client_name, state })
+    }
+}
