@@ -73,7 +73,11 @@ impl Leader {
             let wait = HolderWait {
                 volume_id,
                 attach_epoch: expected_epoch,
-                action: HolderAction::Release,
+                // Two running gateways with one name share their claims and IDs.
+                action: match other.name == holder.name && !volume.is_multi_attach {
+                    true => HolderAction::ReleaseIfClosed,
+                    false => HolderAction::Release,
+                },
                 seal: None,
                 is_restart: is_gateway && other.name == holder.name,
                 deadline,

@@ -252,6 +252,12 @@ async fn start_cluster(cluster: &LocalCluster) -> Result<ReadyReport> {
             result.with_context(|| format!("the gateway at {address} cannot read"))?;
         }
     }
+    if !needs_controller_rebuild
+        && needs_upgrade_unlock(&*admin.fetch_state().await?)
+        && gateway_addresses.len() == 1
+    {
+        admin.unlock_volumes(false).await?;
+    }
     let has_first_volume = admin.fetch_state().await?.find_volume(FIRST_VOLUME_NAME).is_some();
     let first_address = gateway_addresses.first().filter(|_| has_first_volume);
     Ok(ReadyReport {
@@ -262,6 +268,15 @@ async fn start_cluster(cluster: &LocalCluster) -> Result<ReadyReport> {
         gateway_addresses,
         needs_controller_rebuild,
     })
+}
+
+/// Returns whether an upgrade has restricted a volume's gateways, although the cluster has never had a
+/// second gateway on which a stale guest could run. The restrictions of a restore must remain.
+fn needs_upgrade_unlock(state: &ClusterState) -> bool {
+    let table = &state.gateways().value;
+    table.names.len() <= 1
+        && !table.locks_new_volumes
+        && state.iter_volumes().any(|volume| volume.permitted_gateways.is_some())
 }
 
 fn has_never_had_volume(state: &ClusterState) -> bool {

@@ -4,6 +4,8 @@ mod commands;
 mod names;
 mod reports;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod unlock;
 mod writer;
