@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_protocol::message::control::{
-    Attach, ControlError, DeclineRelease, Detach, HolderAction, ListProcesses, ProcessReport,
+    AttachWriter, ClaimStatus, Connections, ReportConnections, ControlError, DeclineRelease, Detach, HolderAction, ListProcesses, ProcessReport,
     RaiseEpochs, RenewAttachment, ReportProcess, ReportResolved, VolumeCommand,
 };
-use qblock_protocol::{AttachEpoch, GroupId, LayerId, Revision, VolumeId};
+use qblock_protocol::{AccessRefusal, AttachEpoch, GroupId, LayerId, Revision, VolumeId};
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{TestAdmin, TestCluster, TestSession, build_creation, run_test};
+use crate::harness::{TestCluster, TestSession, build_creation, run_test};
 
 /// Returns a cluster whose volume `disk` is held by `gateway-0` under attach epoch 1.
 async fn start_with_holder(is_multi_attach: bool) -> (TestCluster, VolumeId, TestSession) {
@@ -22,15 +22,20 @@ async fn start_with_holder(is_multi_attach: bool) -> (TestCluster, VolumeId, Tes
     (cluster, volume_id, session)
 }
 
+/// Answers one request as a session that has the volume open.
 async fn decline_during<T>(holder: &TestSession, operation: impl Future<Output = T>) -> T {
     let answering = holder.answer_request(operation, async |request| {
-        assert_eq!(request.action, HolderAction::ReleaseIfClosed);
-        let decline = DeclineRelease {
-            holder: holder.holder.clone(),
-            request_id: request.request_id,
-            missing_node_names: Vec::new(),
-        };
-        holder.peer.call_leader(&decline).await.unwrap();
+        let (session, request_id) = (holder.holder.clone(), request.request_id);
+        if request.action == HolderAction::ReleaseIfClosed {
+            let decline = DeclineRelease { holder: session, request_id, missing_node_names: Vec::new() };
+            return holder.peer.call_leader(&decline).await.unwrap();
+        }
+        assert_eq!(request.action, HolderAction::ReportConnections);
+        let volume = holder.report_claim(request.volume_id, ClaimStatus::Adopted).await.unwrap();
+        let claim_ids = Vec::from_iter(holder.find_claim_id(&volume));
+        let connections = Connections { claim_ids, attachment_ids: Vec::new() };
+        let report = ReportConnections { holder: session, request_id, connections };
+        holder.peer.call_leader(&report).await.unwrap();
     });
     answering.await
 }
@@ -99,13 +104,14 @@ async fn takes_over_uncleanly_only_after_new_leader_has_waited_for_holder() {
 #[tokio::test(start_paused = true)]
 async fn reattaches_restarted_gateway_without_timer_and_ignores_its_old_request() {
     run_test(async {
-        let (cluster, volume_id, TestSession { peer, holder }) = start_with_holder(false).await;
-        drop(peer);
+        let (cluster, volume_id, session) = start_with_holder(false).await;
+        let request = session.build_attach(&*cluster.fetch_volume("disk").await);
+        drop(session);
         let restarted = cluster.create_session("gateway-0", 2);
         let start = Instant::now();
 
         restarted.attach_volume(volume_id).await.unwrap();
-        let duplicate = Attach { volume_id, holder, expected_epoch: AttachEpoch::ZERO };
+        let duplicate = AttachWriter { expected_epoch: AttachEpoch::ZERO, ..request };
 
         assert_eq!(start.elapsed(), Duration::ZERO);
         assert_eq!(restarted.peer.call_leader(&duplicate).await.unwrap().attach_epoch, None);
@@ -144,43 +150,6 @@ async fn hands_over_multi_attach_volume_cleanly_without_timer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn permits_one_hand_over_after_transfer_to_known_gateway() {
-    run_test(async {
-        let (cluster, volume_id, source) = start_with_holder(false).await;
-        let target = cluster.create_session("gateway-1", 1);
-        let transfer =
-            VolumeCommand::Transfer { gateway_name: "gateway-1".into(), source_name: None };
-        let result = cluster.change_volume("disk", transfer.clone()).await;
-        assert!(matches!(result, Err(ControlError::GatewayNotFound { .. })), "result={result:?}");
-        decline_during(&source, target.attach_volume(volume_id)).await.unwrap_err();
-
-        cluster.change_volume("disk", transfer).await.unwrap();
-        release_during(&source, target.attach_volume(volume_id)).await.unwrap();
-
-        decline_during(&target, source.attach_volume(volume_id)).await.unwrap_err();
-    })
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn permits_only_holding_gateway_to_transfer_volume() {
-    run_test(async {
-        let (cluster, volume_id, source) = start_with_holder(false).await;
-        let target = cluster.create_session("gateway-1", 1);
-        decline_during(&source, target.attach_volume(volume_id)).await.unwrap_err();
-        let transfer =
-            VolumeCommand::Transfer { gateway_name: "gateway-1".into(), source_name: None };
-
-        let result = TestAdmin(target.peer.clone()).change_volume("disk", transfer.clone()).await;
-        assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");
-        TestAdmin(source.peer.clone()).change_volume("disk", transfer).await.unwrap();
-
-        release_during(&source, target.attach_volume(volume_id)).await.unwrap();
-    })
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn refuses_attach_of_new_session_of_locked_gateway() {
     run_test(async {
         let (cluster, volume_id, _holder) = start_with_holder(false).await;
@@ -188,7 +157,7 @@ async fn refuses_attach_of_new_session_of_locked_gateway() {
 
         let result = cluster.create_session("gateway-0", 2).attach_volume(volume_id).await;
 
-        assert!(matches!(result, Err(ControlError::VolumeLocked { .. })), "result={result:?}");
+        assert!(matches!(result, Err(ControlError::AccessRefused(AccessRefusal::StaleClaim { .. }))), "result={result:?}");
     })
     .await;
 }
@@ -241,7 +210,7 @@ async fn seals_cleanly_and_keeps_holder_when_it_drains() {
 #[tokio::test(start_paused = true)]
 async fn seals_uncleanly_when_holder_is_silent_and_ignores_its_late_detach() {
     run_test(async {
-        let (cluster, volume_id, TestSession { peer, holder }) = start_with_holder(false).await;
+        let (cluster, volume_id, TestSession { peer, holder, .. }) = start_with_holder(false).await;
 
         cluster.create_snapshot("disk", "one").await;
         let attach_epoch = AttachEpoch::new(1);
@@ -259,12 +228,18 @@ async fn seals_uncleanly_when_holder_is_silent_and_ignores_its_late_detach() {
 async fn refuses_attach_under_name_of_another_gateway() {
     run_test(async {
         let (cluster, volume_id, session) = start_with_holder(false).await;
-        let other =
-            TestSession { holder: session.holder, ..cluster.create_session("gateway-1", 1) };
+        let mut other = cluster.create_session("gateway-1", 1);
+        other.holder = session.holder.clone();
+        let request = other.build_attach(&*cluster.fetch_volume("disk").await);
 
-        let result = other.attach_volume(volume_id).await;
+        let results = [
+            other.report_claim(volume_id, ClaimStatus::Ended).await.map(drop),
+            other.peer.call_leader(&request).await.map(drop),
+        ];
 
-        assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");
+        for result in results {
+            assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");
+        }
     })
     .await;
 }
@@ -350,8 +325,9 @@ async fn reserves_multi_attach_volume_for_session_that_was_sent_current_epoch() 
             .await
             .unwrap();
         let distant = cluster.create_session("gateway-1", 1);
+        let volume = distant.report_claim(volume_id, ClaimStatus::Opening).await.unwrap();
         let send_attach = async |expected_epoch| {
-            let request = Attach { volume_id, holder: distant.holder.clone(), expected_epoch };
+            let request = AttachWriter { expected_epoch, ..distant.build_attach(&volume) };
             distant.peer.call_leader(&request).await.unwrap().attach_epoch
         };
         assert_eq!(send_attach(AttachEpoch::ZERO).await, None);

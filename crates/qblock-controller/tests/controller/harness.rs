@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use qblock_controller::{MemoryLog, ServiceConfig};
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, Attach, ClusterStatus, ControlError, ControlReply, Detach,
+    AdminCommand, Administer, AttachWriter, ClaimChange, ClaimStatus, ReportClaims, ClusterStatus, ControlError, ControlReply, Detach,
     FetchLatestState, GetStatus, Heartbeat, HolderRequest, NodeCommand, NodeDescription,
     NodeReport, PollSession, RegisterNode, RegisterNodeReply, VolumeCommand,
 };
@@ -17,7 +17,7 @@ use qblock_protocol::message::session::{
     FetchState, Hello, HelloReply, LogPosition, PushState, Witness,
 };
 use qblock_protocol::{
-    AttachEpoch, ClusterState, GroupEntry, GroupId, HistoryId, Holder, Liveness, Member, Method,
+    AttachEpoch, ClaimId, WriterId, ClusterState, GroupEntry, GroupId, HistoryId, Holder, Liveness, Member, Method,
     Revision, Role, StateUpdate, VolumeEntry, VolumeId,
 };
 use qblock_quorum::{Cluster, ClusterConfig};
@@ -237,17 +237,59 @@ pub fn build_creation(name: &str, is_multi_attach: bool) -> AdminCommand {
 pub struct TestSession {
     pub peer: Peer,
     pub holder: Holder,
+    report_sequence: Cell<u64>,
 }
 
 impl TestSession {
+    /// Reports the status of the gateway's claim on the head, and returns the volume's entry.
+    pub async fn report_claim(
+        &self,
+        volume_id: VolumeId,
+        status: ClaimStatus,
+    ) -> Result<Arc<VolumeEntry>, ControlError> {
+        let request = FetchLatestState { known_revision: Revision::ZERO };
+        let state = ClusterState::from(self.peer.call_leader(&request).await?.decode());
+        let volume = state.get_volume(volume_id).unwrap();
+        let claim_id = self.find_claim_id(volume);
+        let change = ClaimChange {
+            claim_id: claim_id.unwrap_or_else(|| ClaimId::new(self.peer.cluster.generate_random())),
+            volume_name: volume.name.clone(),
+            snapshot_name: None,
+            target: volume.find_target(None).unwrap(),
+            status,
+        };
+        self.report_sequence.update(|sequence| sequence + 1);
+        let (holder, sequence) = (self.holder.clone(), self.report_sequence.get());
+        let report = ReportClaims { holder, sequence, changes: vec![change] };
+        Ok(self.peer.call_leader(&report).await?.decode().volumes[0].clone())
+    }
+
+    pub fn find_claim_id(&self, volume: &VolumeEntry) -> Option<ClaimId> {
+        let mut claims = volume.iter_head_claims();
+        claims.find(|claim| claim.owner.name == self.holder.name).map(|claim| claim.claim_id)
+    }
+
+    /// Builds the request of a connection that has opened the bare name under `volume`.
+    pub fn build_attach(&self, volume: &VolumeEntry) -> AttachWriter {
+        AttachWriter {
+            volume_id: volume.volume_id,
+            holder: self.holder.clone(),
+            expected_epoch: volume.attach_epoch,
+            known_revision: volume.revision,
+            keeps_epoch: false,
+            writer_id: WriterId::Claim(self.find_claim_id(volume).unwrap()),
+            open_revision: volume.revision,
+        }
+    }
+
+    /// Opens the bare name and takes the next attach epoch.
     pub async fn attach_volume(&self, volume_id: VolumeId) -> Result<AttachEpoch, ControlError> {
-        let mut expected_epoch = AttachEpoch::ZERO;
+        let mut volume = self.report_claim(volume_id, ClaimStatus::Opening).await?;
         loop {
-            let request = Attach { volume_id, holder: self.holder.clone(), expected_epoch };
-            let reply = self.peer.call_leader(&request).await?;
+            let reply = self.peer.call_leader(&self.build_attach(&volume)).await?;
             match reply.attach_epoch {
                 Some(attach_epoch) => return Ok(attach_epoch),
-                None => expected_epoch = reply.update.decode().volumes[0].attach_epoch,
+                None => volume = reply.update.decode().volumes[0].clone(),
             }
         }
     }
@@ -343,7 +385,7 @@ impl TestCluster {
 
     pub fn create_session(&self, gateway_name: &str, session_id: u64) -> TestSession {
         let holder = Holder { name: gateway_name.into(), session_id };
-        TestSession { peer: Peer::new(&self.network, Role::Gateway, gateway_name), holder }
+        TestSession { peer: Peer::new(&self.network, Role::Gateway, gateway_name), holder, report_sequence: Cell::new(0) }
     }
 
     pub fn get_group(&self, group_id: GroupId) -> GroupEntry {
