@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_protocol::message::control::{
-    AttachWriter, ClaimStatus, Connections, ReportConnections, ControlError, DeclineRelease, Detach, HolderAction, ListProcesses, ProcessReport,
-    RaiseEpochs, RenewAttachment, ReportProcess, ReportResolved, VolumeCommand,
+    AttachWriter, ClaimStatus, Connections, ControlError, DeclineRelease, Detach, HolderAction,
+    ListProcesses, ProcessReport, RaiseEpochs, RenewAttachment, ReportConnections, ReportProcess,
+    ReportResolved, VolumeCommand,
 };
 use qblock_protocol::{AccessRefusal, AttachEpoch, GroupId, LayerId, Revision, VolumeId};
 use tokio::time::{Instant, sleep};
@@ -27,7 +28,8 @@ async fn decline_during<T>(holder: &TestSession, operation: impl Future<Output =
     let answering = holder.answer_request(operation, async |request| {
         let (session, request_id) = (holder.holder.clone(), request.request_id);
         if request.action == HolderAction::ReleaseIfClosed {
-            let decline = DeclineRelease { holder: session, request_id, missing_node_names: Vec::new() };
+            let decline =
+                DeclineRelease { holder: session, request_id, missing_node_names: Vec::new() };
             return holder.peer.call_leader(&decline).await.unwrap();
         }
         assert_eq!(request.action, HolderAction::ReportConnections);
@@ -157,7 +159,10 @@ async fn refuses_attach_of_new_session_of_locked_gateway() {
 
         let result = cluster.create_session("gateway-0", 2).attach_volume(volume_id).await;
 
-        assert!(matches!(result, Err(ControlError::AccessRefused(AccessRefusal::StaleClaim { .. }))), "result={result:?}");
+        assert!(
+            matches!(result, Err(ControlError::AccessRefused(AccessRefusal::StaleClaim { .. }))),
+            "result={result:?}"
+        );
     })
     .await;
 }
@@ -238,7 +243,10 @@ async fn refuses_attach_under_name_of_another_gateway() {
         ];
 
         for result in results {
-            assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");
+            assert!(
+                matches!(result, Err(ControlError::PermissionDenied { .. })),
+                "result={result:?}"
+            );
         }
     })
     .await;

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_controller::RebuildOptions;
+use qblock_controller::{RebuildOptions, rebuild_controllers};
 use qblock_protocol::message::control::{
     AdminCommand, Administer, ClaimStatus, Connections, ControlError, DeclineRelease, HolderAction,
     HolderRequest, PollSession, ProcessReport, ReportConnections, ReportProcess, VolumeCommand,
@@ -50,7 +50,8 @@ impl RunningSession {
                     sleep(Duration::from_millis(250)).await;
                     continue;
                 };
-                (poll.known_revision, poll.confirmed_check_id) = (reply.update.decode().revision, reply.check_id);
+                (poll.known_revision, poll.confirmed_check_id) =
+                    (reply.update.decode().revision, reply.check_id);
                 revision.set(poll.known_revision);
                 poll.known_request_ids = reply.requests.iter().map(|it| it.request_id).collect();
                 for request in reply.requests {
@@ -154,7 +155,8 @@ async fn permits_gateway_to_transfer_volume_only_from_itself() {
 
         let result = destination.to_admin().change_volume("disk", named_transfer).await;
         assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");
-        let result = destination.to_admin().change_volume("disk", build_transfer("gateway-1")).await;
+        let result =
+            destination.to_admin().change_volume("disk", build_transfer("gateway-1")).await;
         assert!(matches!(result, Err(ControlError::InvalidSource { .. })), "result={result:?}");
         source.to_admin().change_volume("disk", build_transfer("gateway-1")).await.unwrap();
     })
@@ -172,7 +174,10 @@ async fn permits_gateway_to_force_attach_to_itself_only_while_other_is_silent() 
             attach_by_id(&second.to_admin(), "gateway-1", true).await.map(drop),
             second.to_admin().change_volume("disk", DETACH).await,
         ] {
-            assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");
+            assert!(
+                matches!(result, Err(ControlError::PermissionDenied { .. })),
+                "result={result:?}"
+            );
         }
         drop(first);
 
@@ -254,8 +259,12 @@ async fn ends_claim_of_ended_client_only_for_unfinished_import() {
         run_test(async {
             let cluster = TestCluster::start(3, 2).await;
             let (name, size_bytes) = ("disk".into(), 1 << 20);
-            let creation =
-                AdminCommand::CreateVolume { name, size_bytes, is_multi_attach: false, is_incomplete };
+            let creation = AdminCommand::CreateVolume {
+                name,
+                size_bytes,
+                is_multi_attach: false,
+                is_incomplete,
+            };
             let volume_id = cluster.run_command(creation).await.unwrap().unwrap();
             let mut client = cluster.create_session("import", 1);
             client.peer = Peer::new(&cluster.network, Role::Admin, "admin");
@@ -287,10 +296,15 @@ async fn keeps_ids_transfers_claims_and_stopped_gateways_across_rebuild() {
         cluster.wait_for_distribution().await;
         cluster.replace_with_empty_controllers().await;
 
-        crate::recovery::run_rebuild(&cluster, RebuildOptions::default()).await.unwrap();
+        rebuild_controllers(&cluster.0.cluster, &cluster.0.network, RebuildOptions::default())
+            .await
+            .unwrap();
 
         let volume = cluster.fetch_volume("disk").await;
-        assert_eq!((&volume.attachments, &volume.transfer), (&expected.attachments, &expected.transfer));
+        assert_eq!(
+            (&volume.attachments, &volume.transfer),
+            (&expected.attachments, &expected.transfer)
+        );
         cluster.create_volume("deleted").await;
         assert_eq!(cluster.fetch_volume("deleted").await.claims[0].state, ClaimState::Displaced);
         let gateway_names = vec!["gateway-0".into()];

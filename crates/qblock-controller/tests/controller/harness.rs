@@ -9,16 +9,17 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use qblock_controller::{MemoryLog, ServiceConfig};
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, AttachWriter, ClaimChange, ClaimStatus, ReportClaims, ClusterStatus, ControlError, ControlReply, Detach,
-    FetchLatestState, GetStatus, Heartbeat, HolderRequest, NodeCommand, NodeDescription,
-    NodeReport, PollSession, RegisterNode, RegisterNodeReply, VolumeCommand,
+    AdminCommand, Administer, AttachWriter, ClaimChange, ClaimStatus, ClusterStatus, ControlError,
+    ControlReply, Detach, FetchLatestState, GetStatus, Heartbeat, HolderRequest, NodeCommand,
+    NodeDescription, NodeReport, PollSession, RegisterNode, RegisterNodeReply, ReportClaims,
+    VolumeCommand,
 };
 use qblock_protocol::message::session::{
     FetchState, Hello, HelloReply, LogPosition, PushState, Witness,
 };
 use qblock_protocol::{
-    AttachEpoch, ClaimId, WriterId, ClusterState, GroupEntry, GroupId, HistoryId, Holder, Liveness, Member, Method,
-    Revision, Role, StateUpdate, VolumeEntry, VolumeId,
+    AttachEpoch, ClaimId, ClusterState, GroupEntry, GroupId, HistoryId, Holder, Liveness, Member,
+    Method, Revision, Role, StateUpdate, VolumeEntry, VolumeId, WriterId,
 };
 use qblock_quorum::{Cluster, ClusterConfig};
 use qblock_rpc::{MemoryNetwork, Network, Router};
@@ -385,7 +386,11 @@ impl TestCluster {
 
     pub fn create_session(&self, gateway_name: &str, session_id: u64) -> TestSession {
         let holder = Holder { name: gateway_name.into(), session_id };
-        TestSession { peer: Peer::new(&self.network, Role::Gateway, gateway_name), holder, report_sequence: Cell::new(0) }
+        TestSession {
+            peer: Peer::new(&self.network, Role::Gateway, gateway_name),
+            holder,
+            report_sequence: Cell::new(0),
+        }
     }
 
     pub fn get_group(&self, group_id: GroupId) -> GroupEntry {

@@ -2,6 +2,7 @@
 
 mod attachment;
 mod catalog;
+mod claims;
 mod group;
 mod harness;
 mod history;
