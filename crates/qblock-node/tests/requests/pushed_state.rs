@@ -154,3 +154,27 @@ fn refuses_write_to_volume_that_rebuilt_state_omits() {
         assert!(matches!(result, Err(VoteError::Invalid(_))), "result={result:?}");
     });
 }
+
+#[test]
+fn takes_no_earlier_entry_that_frees_layer_once_rebuild_has_begun() {
+    run_test(32, async |cluster| {
+        let (name, layer_id) = ("sealed".into(), LayerId::ZERO);
+        let snapshot = Snapshot { name, layer_id, size_bytes: 1, created_unix_seconds: 0 };
+        cluster
+            .change_volume(&[0], |volume| {
+                (volume.snapshots, volume.head_layer_id) = (vec![snapshot], LayerId::new(1));
+            })
+            .await;
+        let node = cluster.node(0).cluster();
+        let mut fence = node.state().select_entries([GroupId::ZERO], []);
+        fence.groups[0].1.revision = Revision::new(1 << Revision::BITS_PER_REBUILD);
+        node.merge_state(fence);
+
+        cluster.change_volume(&[0], |volume| volume.size_bytes += 512).await;
+        let size_bytes = node.state().get_volume(VOLUME_ID).unwrap().size_bytes;
+        cluster.change_volume(&[0], |volume| volume.snapshots.clear()).await;
+
+        let volume = node.state().get_volume(VOLUME_ID).unwrap().clone();
+        assert_eq!((volume.snapshots.len(), size_bytes % 1024), (1, 512));
+    });
+}

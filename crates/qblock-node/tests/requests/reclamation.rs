@@ -141,23 +141,6 @@ fn keeps_entry_of_volume_that_catalog_does_not_list() {
 }
 
 #[test]
-fn keeps_copies_of_deleted_volume_until_second_member_has_stored_deletion() {
-    run_test(32, async |cluster| {
-        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
-        let mut update = StateUpdate::default();
-        update.deleted_volumes.get_or_insert_default().value.insert(VOLUME_ID);
-
-        cluster.node(0).cluster().merge_state(update.clone());
-        sleep(Duration::from_secs(30)).await;
-        assert_eq!(cluster.node(0).store().list_volume_ids(), [VOLUME_ID]);
-        cluster.node(1).cluster().merge_state(update);
-
-        sleep(Duration::from_secs(1)).await;
-        assert_eq!([0, 1].map(|index| cluster.node(index).store().list_volume_ids()), [[]; 2]);
-    });
-}
-
-#[test]
 fn locates_cached_copy_without_visiting_every_layer_id() {
     run_test(32, async |cluster| {
         cache_block(cluster, 0).await;

@@ -118,7 +118,7 @@ impl Recorder {
             let base = volume.parent.map(|parent| (parent.volume_id, parent.layer_id));
             return self.generations.push(create_generation(base));
         };
-        for snapshot in &volume.snapshots {
+        for snapshot in volume.iter_live_snapshots() {
             let previous_layer_id =
                 self.snapshot_layers.insert((volume_id, snapshot.name.clone()), snapshot.layer_id);
             assert!(

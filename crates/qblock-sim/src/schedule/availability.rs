@@ -187,7 +187,8 @@ impl Driver {
 
     async fn read_snapshots_and_status(&self, gateway: &str, volume: &VolumeEntry) {
         let name = &volume.name;
-        let snapshots = volume.snapshots.iter().map(|snapshot| format!("{name}@{}", snapshot.name));
+        let snapshots =
+            volume.iter_live_snapshots().map(|snapshot| format!("{name}@{}", snapshot.name));
         for export in snapshots {
             self.read_export(gateway, &export).await;
         }

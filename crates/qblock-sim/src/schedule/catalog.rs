@@ -17,7 +17,7 @@ const MAX_UNLOCK_DELAY: Duration = Duration::from_millis(200);
 
 impl Driver {
     pub(super) fn pick_volume(&self) -> Option<Arc<VolumeEntry>> {
-        self.cluster.borrow_state().iter_volumes().choose(&mut *self.rng.borrow_mut()).cloned()
+        self.list_volumes().into_iter().choose(&mut *self.rng.borrow_mut())
     }
 
     /// Returns the name of the volume or of one of its snapshots.
@@ -29,11 +29,13 @@ impl Driver {
     }
 
     pub(super) fn pick_snapshot(&self, volume: &VolumeEntry) -> Option<String> {
-        Some(volume.snapshots.choose(&mut *self.rng.borrow_mut())?.name.clone())
+        Some(volume.iter_live_snapshots().choose(&mut *self.rng.borrow_mut())?.name.clone())
     }
 
+    /// Omits the volumes that have a deletion intent.
     pub(super) fn list_volumes(&self) -> Vec<Arc<VolumeEntry>> {
-        self.cluster.borrow_state().iter_volumes().cloned().collect()
+        let state = self.cluster.borrow_state();
+        state.iter_volumes().filter(|volume| !volume.is_deleting()).cloned().collect()
     }
 
     fn generate_name(&self, prefix: &str) -> String {

@@ -153,7 +153,7 @@ impl ErrorChecker {
     fn is_error_allowed(&self, request: &StartedRequest, error: &VolumeError) -> bool {
         let StartedRequest { gateway, export, volume, is_write, .. } = request;
         let (causes, state) = (self.refusal_causes.borrow(), self.cluster.borrow_state());
-        let current = state.get_volume(volume.volume_id);
+        let current = state.get_volume(volume.volume_id).filter(|entry| !entry.is_deleting());
         let may_use_other_volume = current.is_none() || request.may_use_predecessor;
         let is_reachable = |name: &str| {
             !causes.hung_node_names.contains(name)
@@ -206,6 +206,7 @@ impl ErrorChecker {
 /// Returns whether `state` has the volume, and the snapshot if `export` names one.
 fn has_export(state: &ClusterState, volume_id: VolumeId, export: &str) -> bool {
     state.get_volume(volume_id).is_some_and(|volume| {
-        export.split_once('@').is_none_or(|(_, name)| volume.find_snapshot(name).is_some())
+        !volume.is_deleting()
+            && export.split_once('@').is_none_or(|(_, name)| volume.find_snapshot(name).is_some())
     })
 }

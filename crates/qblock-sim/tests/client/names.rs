@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use qblock_client::ErrorKind;
 use qblock_client::admin::AdminError;
-use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
+use qblock_protocol::message::control::{AdminCommand, ControlError, VolumeCommand};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::sleep;
 
 use crate::support::{
-    BLOCK, VOLUME_BYTES, assert_content, create_snapshot, create_volume, generate_data,
-    get_error_kind, open_as, run_on_three_nodes, write_data,
+    BLOCK, VOLUME_BYTES, assert_content, create_config, create_options, create_snapshot,
+    create_volume, generate_data, get_error_kind, open_as, run_on_three_nodes, run_scenario,
+    write_data,
 };
 
 fn create_rename(new_name: &str) -> VolumeCommand {
@@ -92,20 +93,57 @@ fn reuses_no_name_while_client_is_cut_off_with_majority() {
             create_snapshot(cluster, "disk", "base").await;
             volume.close().await;
             isolate_first_client(cluster, &["node-0", "node-1"]);
-            let result = cluster.administer_volume("disk", release).await;
-            assert!(matches!(result, Err(AdminError::ChangeNotStored { .. })), "result={result:?}");
+            let is_rename = matches!(release, VolumeCommand::Rename { .. });
+            match cluster.administer_volume("disk", release).await {
+                Err(AdminError::ChangeNotStored { .. }) if is_rename => {}
+                Err(AdminError::DeletionPending) if !is_rename => {}
+                result => panic!("result={result:?}"),
+            }
 
             let result = cluster.administer(reuse.clone()).await;
 
-            let is_refused =
-                matches!(result, Err(AdminError::FenceFailed { is_committed: false, .. }));
+            let is_refused = match result {
+                Err(AdminError::FenceFailed { is_committed: false, .. }) => is_rename,
+                Err(AdminError::Refused(ControlError::BeingDeleted { .. })) => !is_rename,
+                _ => false,
+            };
             assert!(is_refused, "result={result:?}");
             cluster.network().remove_faults();
+            sleep(Duration::from_secs(10)).await;
             // The history's checker identifies a snapshot by its name.
             if matches!(reuse, AdminCommand::CreateVolume { .. }) {
                 cluster.administer(reuse).await.unwrap();
             }
         });
+    }
+}
+
+#[test]
+fn reuses_no_deleted_name_while_client_is_cut_off_with_majority_of_another_group() {
+    let command = VolumeCommand::CreateSnapshot { snapshot_name: "base".into() };
+    for release in [
+        VolumeCommand::Delete { is_forced: false },
+        VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() },
+    ] {
+        run_scenario(
+            create_options(&[400; 4]),
+            create_config("first"),
+            async |cluster, _, volume| {
+                create_snapshot(cluster, "disk", "base").await;
+                volume.close().await;
+                isolate_first_client(cluster, &["node-0", "node-1"]);
+                cluster.administer_volume("disk", release.clone()).await.unwrap();
+
+                let result = match release {
+                    VolumeCommand::Delete { .. } => cluster.create_volume("disk", false).await,
+                    _ => cluster.administer_volume("disk", command.clone()).await,
+                };
+
+                let is_refused =
+                    matches!(result, Err(AdminError::FenceFailed { is_committed: false, .. }));
+                assert!(is_refused, "result={result:?}");
+            },
+        );
     }
 }
 

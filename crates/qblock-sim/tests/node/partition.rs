@@ -133,7 +133,7 @@ fn reads_and_writes_after_snapshot_deletion_that_no_node_has_received() {
         separate_nodes_from_controllers(&cluster);
         let command = VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() };
         let result = cluster.administer_volume(VOLUME, command).await;
-        assert!(matches!(result, Err(AdminError::ChangeNotStored { .. })), "result={result:?}");
+        assert!(matches!(result, Err(AdminError::DeletionPending)), "result={result:?}");
         cluster.kill_process(WRITER);
         cluster.start_process(WRITER);
 

@@ -106,6 +106,8 @@ struct SnapshotReport<'a> {
     /// The space that deleting only this snapshot would free; `None` if no node replied.
     exclusive_bytes: Option<u64>,
     created_unix_seconds: u64,
+    /// Whether a deletion has begun, and no two members of a group have stored it yet.
+    deleting: bool,
     clones: Vec<&'a str>,
     /// At this machine's gateway, if one runs.
     uri: Option<String>,
@@ -126,16 +128,22 @@ async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str)
             exclusive_bytes: (usage.as_ref())
                 .map(|usage| usage.exclusive_bytes.get(&snapshot.layer_id).copied().unwrap_or(0)),
             created_unix_seconds: snapshot.created_unix_seconds,
+            deleting: volume.is_snapshot_deleting(snapshot),
             clones: clones.map(|clone| clone.name.as_str()).collect(),
             uri: server
                 .as_ref()
+                .filter(|_| !volume.is_snapshot_deleting(snapshot))
                 .map(|server| server.format_export(&format!("{}@{}", volume.name, snapshot.name))),
         }
     });
     options.output.print_report(&snapshots.collect::<Vec<_>>(), |snapshots| {
         let rows = snapshots.iter().map(|snapshot| {
             [
-                snapshot.name.into(),
+                format!(
+                    "{}{}",
+                    snapshot.name,
+                    if snapshot.deleting { " (being deleted)" } else { "" }
+                ),
                 format_size(snapshot.size_bytes),
                 snapshot.exclusive_bytes.map_or("unknown".into(), format_size),
                 format_timestamp(snapshot.created_unix_seconds),

@@ -239,6 +239,8 @@ struct VolumeReport {
     multi_attach: bool,
     /// Whether an import is unfinished.
     incomplete: bool,
+    /// Whether a deletion has begun, and no two members of a group have stored it yet.
+    deleting: bool,
     #[serde(flatten)]
     access: AccessReport,
     attach_epoch: AttachEpoch,
@@ -267,6 +269,7 @@ impl VolumeReport {
                 .then_some(compute_device_bytes(volume.size_bytes)),
             multi_attach: volume.is_multi_attach,
             incomplete: volume.is_incomplete,
+            deleting: volume.is_deleting(),
             access: AccessReport::new(volume),
             attach_epoch: volume.attach_epoch,
             parent,
@@ -278,7 +281,11 @@ impl VolumeReport {
     }
 
     fn describe_state(&self) -> String {
-        if self.incomplete { "import unfinished".into() } else { self.access.describe_state() }
+        match self {
+            Self { deleting: true, .. } => "being deleted".into(),
+            Self { incomplete: true, .. } => "import unfinished".into(),
+            _ => self.access.describe_state(),
+        }
     }
 
     fn describe_parent(&self) -> String {
