@@ -1,7 +1,8 @@
 //! Runs a whole cluster as separate processes on one machine.
 //!
 //! The cluster's directory has one subdirectory for each process, with its `config.toml`,
-//! credentials, `pid`, `log`, `data/` and, for a node, the link `runtime`. The futures here need a tokio `LocalSet`.
+//! credentials, `pid`, `log`, `data/` and, for a node or controller, the link `runtime`. The futures here
+//! need a tokio `LocalSet`.
 
 mod layout;
 mod process;

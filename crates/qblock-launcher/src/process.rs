@@ -152,7 +152,7 @@ impl LocalProcess {
                 check_nbd_address(address)?;
             }
         }
-        if self.role == Role::Node {
+        if matches!(self.role, Role::Node | Role::Controller) {
             self.link_runtime_directory()?;
         }
         write_pid_file("\n")?;

@@ -1,4 +1,4 @@
-//! The directories on tmpfs by which a local cluster's nodes tell a restart from a reboot (R9).
+//! The directories on tmpfs by which a local cluster's processes tell a restart from a reboot (R9).
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};
@@ -11,7 +11,7 @@ use rustix::process::geteuid;
 
 use crate::LocalProcess;
 
-/// A node uses the target of this link in its credentials directory, if that exists.
+/// A node or controller uses the target of this link in its credentials directory, if that exists.
 pub const RUNTIME_LINK_NAME: &str = "runtime";
 
 pub fn get_default_runtime_directory() -> PathBuf {
@@ -19,7 +19,7 @@ pub fn get_default_runtime_directory() -> PathBuf {
 }
 
 impl LocalProcess {
-    /// Points the node's `runtime` link to its own directory, and returns that. It is named after the
+    /// Points the process's `runtime` link to its own directory, and returns that. It is named after the
     /// inode of the cluster's directory, so a copy of the cluster gets another, even at the same path.
     pub fn link_runtime_directory(&self) -> Result<PathBuf> {
         let link_path = self.directory().join(RUNTIME_LINK_NAME);

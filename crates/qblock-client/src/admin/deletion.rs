@@ -1,4 +1,4 @@
-//! Waits for the second revision of a deletion (D6).
+//! Waits for the second revision of a deletion (R22).
 
 use qblock_protocol::message::control::Administer;
 use qblock_protocol::{Revision, StateUpdate, VolumeId};

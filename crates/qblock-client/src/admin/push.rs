@@ -54,7 +54,7 @@ impl Admin {
     /// Returns whether a majority of some group has confirmed `update` within `push_timeout`.
     ///
     /// If a removal leaves no group with two members, any remaining node suffices, because a rebuild then
-    /// reads all of them (D6).
+    /// reads all of them (R22).
     async fn store_change(
         &self,
         update: StateUpdate,
@@ -138,7 +138,7 @@ impl Admin {
 
 /// Excludes the commands that repair a cluster without any majority, and those whose loss is harmless.
 fn must_survive_rebuild(command: &AdminCommand) -> bool {
-    if guard!("D6.removal-must-be-stored") && !command.get_removed_node_names().is_empty() {
+    if guard!("R22.removal-must-be-stored") && !command.get_removed_node_names().is_empty() {
         return true;
     }
     !matches!(

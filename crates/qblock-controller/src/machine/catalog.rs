@@ -47,7 +47,7 @@ impl StateMachine {
         }
         self.last_volume_id = self.last_volume_id.next();
         let is_locked =
-            guard!("D7.lock-new-volumes") && self.cluster().gateways().value.locks_new_volumes;
+            guard!("R23.lock-new-volumes") && self.cluster().gateways().value.locks_new_volumes;
         self.publish_named_volume(VolumeEntry {
             volume_id: self.last_volume_id,
             permitted_gateways: is_locked.then(BTreeSet::new),
@@ -174,7 +174,7 @@ impl StateMachine {
         Output::Volume(volume_id)
     }
 
-    /// The second revision of a volume's deletion (D6).
+    /// The second revision of a volume's deletion (R22).
     pub(super) fn delete_volume(&mut self, mut volume: VolumeEntry) {
         let volume_id = volume.volume_id;
         self.retire_claims(&mut volume);

@@ -1,4 +1,4 @@
-//! The two revisions of a deletion (D6).
+//! The two revisions of a deletion (R22).
 //!
 //! A rebuild of the controllers undoes a revision that it finds on no node. The first revision therefore
 //! frees nothing, and the second one follows only once every rebuild would find the first.
@@ -31,7 +31,7 @@ impl StateMachine {
     /// Turns the head into a snapshot with a deletion intent, so that the revert which the caller
     /// publishes next frees nothing.
     pub(super) fn retain_reverted_head(&self, volume: &mut VolumeEntry, unix_seconds: u64) {
-        if !guard!("D6.retain-reverted-head") {
+        if !guard!("R22.retain-reverted-head") {
             return;
         }
         let layer_id = volume.head_layer_id;
@@ -59,7 +59,7 @@ impl StateMachine {
         for volume in volumes.iter().rev() {
             let mut volume = VolumeEntry::clone(volume);
             let is_stored = |intent: &mut DeletionIntent| {
-                !guard!("D6.complete-only-stored-intents") || intent.revision <= stored_revision
+                !guard!("R22.complete-only-stored-intents") || intent.revision <= stored_revision
             };
             let intents = Vec::from_iter(volume.deletion_intents.extract_if(.., is_stored));
             if !intents.is_empty() {
@@ -75,7 +75,8 @@ impl StateMachine {
             let index = (volume.snapshots.iter())
                 .position(|snapshot| Some(snapshot.layer_id) == intent.snapshot_layer_id);
             let snapshot = index.map(|index| &volume.snapshots[index]);
-            if guard!("D6.keep-parent-of-clone") && self.check_no_clones(&volume, snapshot).is_err()
+            if guard!("R22.keep-parent-of-clone")
+                && self.check_no_clones(&volume, snapshot).is_err()
             {
                 continue;
             }
@@ -94,7 +95,7 @@ impl StateMachine {
 
 /// Refuses a volume that has a deletion intent.
 pub(super) fn check_not_deleting(volume: &VolumeEntry) -> Result<(), ControlError> {
-    if guard!("D6.refuse-deleting-volume") && volume.is_deleting() {
+    if guard!("R22.refuse-deleting-volume") && volume.is_deleting() {
         return Err(ControlError::BeingDeleted { name: volume.name.clone() });
     }
     Ok(())

@@ -127,7 +127,7 @@ impl StateMachine {
         }
         self.restore_gateway_table();
         // The nodes store the result of a rebuild before the controllers do.
-        if guard!("D6.rebuild-completes-intents") {
+        if guard!("R22.rebuild-completes-intents") {
             self.complete_deletions(Revision::MAX);
         }
         if let Some(changed) = changed_settings.filter(|changed| *changed != Settings::default()) {

@@ -1,4 +1,4 @@
-//! The nodes that a rebuild may do without (D6).
+//! The nodes that a rebuild may do without (R22).
 //!
 //! Two members of every group suffice, because no block is written or freed on the strength of an entry
 //! that fewer have stored. Otherwise any node can hold such an entry, so each one is read or abandoned.
@@ -29,7 +29,7 @@ pub(super) fn check_absent_nodes(
             .filter(|group| survey.count_reachable_members(group) < QUORUM_SIZE),
     );
     let is_required = |node: &NodeEntry| {
-        guard!("D6.read-or-abandon-every-node")
+        guard!("R22.read-or-abandon-every-node")
             || groups.iter().any(|group| group.involves_node(node.node_id))
     };
     let node_names = Vec::from_iter(
@@ -52,7 +52,7 @@ pub(super) fn remove_abandoned_nodes(
 ) -> Vec<String> {
     let mut removed_names = Vec::new();
     for node in &mut update.nodes {
-        if guard!("D6.remove-abandoned-nodes")
+        if guard!("R22.remove-abandoned-nodes")
             && abandoned_names.contains(&node.name)
             && !survey.replying_names.contains(&node.name)
         {

@@ -1,4 +1,4 @@
-//! Completes deletion intents without waiting for the nodes' next heartbeats (D6).
+//! Completes deletion intents without waiting for the nodes' next heartbeats (R22).
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -43,7 +43,7 @@ impl Leader {
         let group = self.select_available_group()?;
         let mut pushes = FuturesUnordered::from_iter(group.members.map(|it| self.push_state(it)));
         let mut stored_count = 0;
-        while stored_count < guard!("D6.push-to-two-members", QUORUM_SIZE, else 1) {
+        while stored_count < guard!("R22.push-to-two-members", QUORUM_SIZE, else 1) {
             stored_count += usize::from(pushes.next().await?.is_some());
         }
         Some(revision)

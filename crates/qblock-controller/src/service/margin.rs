@@ -75,6 +75,6 @@ impl Leader {
                 .and(monitor.stored_revisions.get(&member.node_id).copied())
         });
         revisions.sort();
-        revisions[guard!("D6.two-reported-members", QUORUM_SIZE - 1, else QUORUM_SIZE)]
+        revisions[guard!("R22.two-reported-members", QUORUM_SIZE - 1, else QUORUM_SIZE)]
     }
 }

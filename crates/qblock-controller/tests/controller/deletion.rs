@@ -32,7 +32,10 @@ async fn start_with_snapshot() -> TestCluster {
 async fn keeps_entry_and_name_until_second_member_has_stored_intent() {
     for (deletion, reuse) in [
         (DELETION, None),
-        (build_snapshot_deletion(), Some(VolumeCommand::CreateSnapshot { snapshot_name: "base".into() })),
+        (
+            build_snapshot_deletion(),
+            Some(VolumeCommand::CreateSnapshot { snapshot_name: "base".into() }),
+        ),
     ] {
         run_test(async {
             let mut cluster = start_with_snapshot().await;
@@ -55,7 +58,10 @@ async fn keeps_entry_and_name_until_second_member_has_stored_intent() {
                 },
             ];
             for result in results {
-                assert!(matches!(result, Err(ControlError::BeingDeleted { .. })), "result={result:?}");
+                assert!(
+                    matches!(result, Err(ControlError::BeingDeleted { .. })),
+                    "result={result:?}"
+                );
             }
             cluster.nodes[1].start_tasks();
             wait_until("the deletion is complete", async || {
@@ -103,7 +109,8 @@ async fn keeps_parent_whose_intent_rebuild_finds_without_flatten_of_its_clone() 
                 node.stop_tasks().await;
             }
             let volume_id = cluster.fetch_volume("clone").await.volume_id;
-            for command in [VolumeCommand::BeginFlatten, VolumeCommand::FinishFlatten { volume_id }] {
+            for command in [VolumeCommand::BeginFlatten, VolumeCommand::FinishFlatten { volume_id }]
+            {
                 cluster.change_volume("clone", command).await.unwrap();
             }
             cluster.change_volume("disk", deletion).await.unwrap();

@@ -3,6 +3,7 @@
 mod attachment;
 mod catalog;
 mod claims;
+mod deletion;
 mod group;
 mod harness;
 mod history;

@@ -84,12 +84,12 @@ fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {
 }
 
 /// Removes the entries from before a rebuild of the controllers that add a volume or free a layer. That
-/// rebuild may have read `state` already, so its catalog can lack the volume or list the layer (D6).
+/// rebuild may have read `state` already, so its catalog can lack the volume or list the layer (R22).
 fn remove_superseded_volumes(update: &mut StateUpdate, state: &ClusterState) {
     update.volumes.retain(|volume| {
         volume.revision.count_rebuilds() >= state.highest_revision().count_rebuilds()
             || state.get_volume(volume.volume_id).is_some_and(|known| {
-                !guard!("D6.free-nothing-during-rebuild")
+                !guard!("R22.free-nothing-during-rebuild")
                     || count_merged_layers(volume) <= count_merged_layers(known)
             })
     });

@@ -1,4 +1,4 @@
-//! Deletions that are decided, and whose blocks the nodes still keep (D6).
+//! Deletions that are decided, and whose blocks the nodes still keep (R22).
 
 use serde::{Deserialize, Serialize};
 

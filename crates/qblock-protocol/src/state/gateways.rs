@@ -19,7 +19,7 @@ pub struct GatewayTable {
     /// to a new volume by such a bare name until an unlock.
     pub restricted_names: BTreeSet<String>,
     /// Set from a restore of the whole cluster until all volumes are unlocked. A guest of a volume that
-    /// the backup lacks has no claim, so no gateway may write to a new volume by bare name (D7).
+    /// the backup lacks has no claim, so no gateway may write to a new volume by bare name (R23).
     pub locks_new_volumes: bool,
     /// Maps each deleted or renamed volume and a session that had it open to the name under which
     /// that session's guest reconnects.

@@ -19,6 +19,7 @@ use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
 use crate::output::{format_table, start_spinner, write_output_file};
 use crate::process_report::{CONTROLLER_DISCOVERY_TIME, ProcessReporter};
+use crate::runtime_directory::{prepare_runtime_path, read_runtime_link};
 use crate::service::{is_wildcard_address, listen_for_termination, open_service_directory};
 use crate::units::{parse_address, parse_label, parse_name};
 
@@ -62,6 +63,10 @@ pub struct RunOptions {
     /// Rack label, for `maintenance check` [default: that of a node with the same host label]
     #[arg(long, value_name = "NAME", value_parser = parse_label)]
     rack: Option<String>,
+    /// Directory on tmpfs, by which the controller tells a restart from a reboot
+    /// [default: the target of the link `runtime` in --cluster, or /dev/shm/qblock-UID]
+    #[arg(long, value_name = "DIRECTORY")]
+    runtime_directory: Option<PathBuf>,
     #[command(flatten)]
     _config: ConfigFileOption,
 }
@@ -91,7 +96,7 @@ impl Command {
 }
 
 async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {
-    let RunOptions { data, listen, advertise, host, rack, .. } = run_options;
+    let RunOptions { data, listen, advertise, host, rack, runtime_directory, .. } = run_options;
     let termination = listen_for_termination()?;
     let directory = open_service_directory(&options.get_cluster_path()?, Role::Controller)?;
     let (name, description) = (directory.name(), directory.description());
@@ -104,6 +109,12 @@ async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) 
             )
         })?;
     let _lock = DataDirectoryLock::acquire(&data, directory.certificate())?;
+    let runtime_path = prepare_runtime_path(
+        runtime_directory.or_else(|| read_runtime_link(directory.path())).as_deref(),
+        directory.certificate().cluster_id,
+        // A node can have the same name.
+        &format!("controller {name}"),
+    )?;
     let network = directory.open_network()?;
     let listener = network.listen(listen.as_ref().unwrap_or(&advertised_address))?;
     tracing::info!(?name, address = listener.local_address(), "the controller is listening");
@@ -111,7 +122,7 @@ async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) 
         name: name.into(),
         advertised_address,
         data_directory: data,
-        runtime_path: None,
+        runtime_path,
         initial_controllers: description.controllers.clone().into_iter().collect(),
         expected_node_count: description.initial_node_count as usize,
         group_count: description.group_count,

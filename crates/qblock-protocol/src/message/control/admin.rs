@@ -125,7 +125,7 @@ impl AdminCommand {
         }
     }
 
-    /// Returns whether the command records a deletion intent in its volume's entry (D6).
+    /// Returns whether the command records a deletion intent in its volume's entry (R22).
     pub fn records_deletion_intent(&self) -> bool {
         matches!(
             self,
