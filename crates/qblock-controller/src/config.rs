@@ -1,10 +1,8 @@
 //! Parameters of the controller service.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::HistoryId;
-use qblock_quorum::WitnessTable;
 
 #[derive(Clone, Debug)]
 pub struct ServiceConfig {
@@ -26,8 +24,6 @@ pub struct ServiceConfig {
     /// Returns the wall-clock time, which dates snapshots and holds. With `None`, the time
     /// since the service started takes its place.
     pub read_unix_time: Option<fn() -> Duration>,
-    /// The file for `StoreWitnesses`. Without one, as in the simulator, a restart loses them.
-    pub witness_table: Option<Arc<WitnessTable>>,
 }
 
 impl ServiceConfig {
@@ -41,7 +37,6 @@ impl ServiceConfig {
             holder_timeout: Duration::from_secs(4),
             tick_interval: Duration::from_millis(500),
             read_unix_time: None,
-            witness_table: None,
         }
     }
 }

@@ -10,8 +10,6 @@ pub const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 pub const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Longest delay between two attempts to connect to a node.
 pub const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
-/// Time for which a restarted node abstains, so that its witnesses can reconnect (R9).
-pub const WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// Time after which a node assumes that a write which waited for space has ended.
 pub const REPETITION_TIMEOUT: Duration = Duration::from_millis(500);
 /// Time for which a write waits for space that no node expects to free.
@@ -63,8 +61,6 @@ const _: () = assert!(is_ascending(&[
     MAX_REPLICA_LAG,
     CREDIT_TIMEOUT
 ]));
-// A reachable witness has connected to a restarted node before that node votes.
-const _: () = assert!(is_ascending(&[MAX_RECONNECT_DELAY.saturating_mul(2), WITNESS_TIMEOUT]));
 // The first notice of progress takes up to two intervals.
 const _: () = assert!(is_ascending(&[PROGRESS_INTERVAL.saturating_mul(2), CALL_TIMEOUT]));
 // A write that waits for a silent member keeps what it has staged on the others.

@@ -27,7 +27,6 @@ mod slow_history;
 mod successor;
 mod transfer;
 mod vote;
-mod witness_table;
 
 pub use backoff::{Backoff, FailurePeriod, RetryDeadline, RetryDelay};
 pub use certificate::{Certificate, VoterPosition, WitnessPolicy};
@@ -38,4 +37,3 @@ pub use node_connection::NodeConnection;
 pub use read::{BlockValue, ReadTarget, StripeValue};
 pub use resolve::Resolution;
 pub use vote::VoteContext;
-pub use witness_table::WitnessTable;

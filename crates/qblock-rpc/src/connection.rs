@@ -152,11 +152,6 @@ impl Connection {
         self.borrow_state().scheduler.get_status()
     }
 
-    /// Returns whether every write that was sent by `time` has ended, and no third copy is queued.
-    pub fn has_answered_writes(&self, time: Instant) -> bool {
-        self.borrow_state().scheduler.has_answered_writes(time)
-    }
-
     /// Returns the payload beyond which the volume should split a write into several requests.
     pub fn get_part_bytes(&self, volume_id: VolumeId) -> usize {
         self.borrow_state().scheduler.get_part_bytes(volume_id)

@@ -6,7 +6,9 @@ use futures::future::join_all;
 use qblock_protocol::message::change::{ConfirmPurge, PurgeBatch, PurgeCandidate, PurgeRecords};
 use qblock_protocol::message::control::RaiseEpochs;
 use qblock_protocol::message::session::PushState;
-use qblock_protocol::{BlockKey, BlockState, GroupEntry, GroupId, REPLICA_COUNT, RecordKind};
+use qblock_protocol::{
+    BlockKey, BlockState, GroupEntry, GroupId, REPLICA_COUNT, RecordKind, guard,
+};
 use qblock_store::Scope;
 
 use super::candidate::count_records_without_payload;
@@ -14,7 +16,7 @@ use super::member::{find_local_candidate, purge_records};
 use super::parent_blocks::ParentBlocks;
 use super::schedule::PurgeScope;
 use crate::member_health::{MemberHealth, get_member_health};
-use crate::membership::{retry_on_timeout, store_position};
+use crate::membership::retry_on_timeout;
 use crate::replica::Replica;
 use crate::rows::Rows;
 
@@ -111,12 +113,17 @@ impl<'a> Coordinator<'a> {
         for chunk in local_candidates.chunks(CANDIDATES_PER_MESSAGE) {
             let batch =
                 PurgeBatch { group_id, group_epoch: group.epoch, candidates: chunk.to_vec() };
-            let mut request = ConfirmPurge(batch, identity.get_witness()?);
+            let (mut request, mut positions) = (ConfirmPurge(batch), vec![identity.get_witness()?]);
             for partner_id in voter.list_voting_partners(&group) {
                 let (witness, results) = cluster.call_node(partner_id, &request).await.ok()??;
-                store_position(self.replica, witness).then_some(())?;
+                positions.push(witness);
                 let mut results = results.into_iter();
                 request.0.candidates.retain(|_| results.next() == Some(true));
+            }
+            // Three holders are no protection here, because two of them will drop the record. Each
+            // start is compared with one partner at least, so the witnesses are not needed (R20).
+            if guard!("R20.purge") && !request.0.candidates.is_empty() {
+                cluster.store_on_voters(&positions).await.ok()?;
             }
             candidates.append(&mut request.0.candidates);
         }

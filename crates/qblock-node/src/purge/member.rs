@@ -11,7 +11,6 @@ use super::candidate::find_candidate;
 use super::history::PurgeSummary;
 use crate::entries::MUTATION_BATCH_SIZE;
 use crate::journal::Change;
-use crate::membership::store_position;
 use crate::replica::Replica;
 use crate::rows::Rows;
 
@@ -33,15 +32,13 @@ fn is_purgeable(replica: &Replica, batch: &PurgeBatch, candidate: PurgeCandidate
 
 pub(super) async fn confirm_records(
     replica: &Replica,
-    ConfirmPurge(batch, witness): ConfirmPurge,
+    ConfirmPurge(batch): ConfirmPurge,
 ) -> Option<(Witness, Vec<bool>)> {
-    store_position(replica, witness).then_some(())?;
     let candidates = batch.candidates.iter();
     let results = candidates.map(|&candidate| is_purgeable(replica, &batch, candidate)).collect();
     // Without its mark the record is pending again after a crash, and repair would copy its
     // predecessor to the members that have purged.
     replica.log.wait_until_marks_durable().await;
-    replica.log.wait_until_positions_durable().await;
     Some((replica.identity.get_witness()?, results))
 }
 

@@ -12,7 +12,6 @@ use crate::{
 };
 
 define_methods! {
-    250: CompareWitnesses => Option<CompareWitnesses>, [Node];
     251: OfferGroups => OfferReply, [Node];
     252: FetchCurrentBlock => Option<CurrentBlock>, [Node], describe_block_fetch;
     253: ExtendChanges => (), [Node];
@@ -22,17 +21,6 @@ define_methods! {
     257: CollectCopies => Result<(), String>, [Admin];
     258: ReadUnverifiedCopy => Option<Pages>, [Node], describe_unverified_read;
     259: ListRecentEntries => RecentEntries, [Node];
-}
-
-/// Sent by a restarted node to each partner, which replies in kind. Each side compares the witness
-/// that it receives with its own log (R9). A node without an incarnation replies `None`.
-///
-/// Neither side reveals its current position, which would replace the evidence of a rollback.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct CompareWitnesses {
-    pub sender: Member,
-    /// The sender's latest witness of the receiver.
-    pub witness: Option<Witness>,
 }
 
 /// Sent by a restarted node before it votes. Lists the entries in its groups that are pending on the
@@ -235,10 +223,10 @@ pub struct PurgeCandidate {
 /// Asks a member which of the candidates it durably holds and could purge (R10). It confirms none
 /// unless the node votes in `group_epoch`.
 ///
-/// Both sides exchange log positions that cover their commit marks. After an undetected rollback of a
-/// mark, repair would copy the record's predecessor to the members that have purged (R9).
+/// The reply's position covers the node's commit marks, and the sender stores it on all members. After an
+/// undetected rollback, repair would copy the record's predecessor to those that have purged (R20).
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ConfirmPurge(pub PurgeBatch, pub Witness);
+pub struct ConfirmPurge(pub PurgeBatch);
 
 /// Purges candidates that all three members confirmed in the epoch before `group_epoch`. Sent once
 /// all three have adopted `group_epoch` (R10).

@@ -235,12 +235,6 @@ impl<T> Scheduler<T> {
         }
     }
 
-    pub fn has_answered_writes(&self, time: Instant) -> bool {
-        self.suspension_time.is_none()
-            && self.lag_cost == 0
-            && !self.sent_requests.values().any(|sent| sent.is_write && sent.send_time <= time)
-    }
-
     pub fn set_suspended(&mut self, is_suspended: bool, now: Instant) {
         self.suspension_time = is_suspended.then_some(now);
         self.send_queued_requests(now);
@@ -381,7 +375,7 @@ impl<T> Scheduler<T> {
             .is_some_and(|volume| volume.queue.has_required_write(block_indexes))
     }
 
-    /// Makes the queued writes to `block_indexes` third copies, because their quorum is complete.
+    /// Makes the queued writes to `block_indexes` third copies, because their write has its certificate.
     /// Returns a ticket if the write must wait for its `ReleaseWrite` or be skipped. Sends
     /// `follower` directly after the last of them.
     ///

@@ -3,6 +3,7 @@
 //! | Module | Checks |
 //! | --- | --- |
 //! | `votes` | Promise 1: an acknowledgement follows the votes of two nodes |
+//! | `certificates` | R20: a commit mark follows three votes, or two whose positions are stored |
 //! | `copies` | Promises 1, 3 and 5: votes survive crashes, drops have evidence, two copies remain |
 //! | `groups` | R6: one epoch names one replica set |
 //! | `slots` | R15: a member has a slot for each version that a reader can write back |
@@ -11,6 +12,7 @@
 //! | `repair_progress` | Before space is added, repair has placed every copy that fits |
 //! | `healing` | Three copies, and no leaked slot or reservation, once the faults have ended |
 
+pub(crate) mod certificates;
 pub(crate) mod copies;
 pub(crate) mod groups;
 mod healing;

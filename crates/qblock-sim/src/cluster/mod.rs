@@ -30,6 +30,7 @@ pub use self::node::RunningNode;
 pub use self::options::ClusterOptions;
 pub use self::page_format::PageFormat;
 pub use self::position_files::MachineImage;
+use crate::check::certificates::CertificateLog;
 use crate::check::copies::CopyMonitor;
 use crate::check::groups::GroupLog;
 use crate::check::history::Recorder;
@@ -133,10 +134,12 @@ impl Cluster {
             groups.borrow_mut().observe_update(&update);
             recorder.borrow_mut().observe_update(&update);
         });
-        let cluster = self.clone();
+        let (cluster, mut certificates) = (self.clone(), CertificateLog::default());
         self.network.add_observer(move |message| {
             let mut votes = cluster.votes.borrow_mut();
-            for acceptance in votes.observe_message(message) {
+            let acceptances = votes.observe_message(message);
+            certificates.observe_message(&cluster, message, &acceptances);
+            for acceptance in acceptances {
                 let node = cluster.get_node(&message.sender).expect("a voter is running");
                 let request_time = votes.get_request_time(message);
                 cluster.copies.borrow_mut().record_vote(&node, acceptance, request_time);

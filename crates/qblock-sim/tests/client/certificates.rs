@@ -617,6 +617,16 @@ fn decides_change_with_two_votes_only_after_certificate() {
     });
 }
 
+#[test]
+fn stores_fence_with_two_votes_only_after_certificate() {
+    run_fixture(async |fixture @ Fixture { cluster, .. }| {
+        fixture.stop_third_member();
+        let rule_id = fixture.hold_positions();
+
+        fixture.assert_awaits_rule(rule_id, cluster.end_attachment("disk")).await;
+    });
+}
+
 /// Promise 3 holds for two members alone. The other processes refuse connections or are silent.
 #[test]
 fn reads_with_only_two_members_after_writer_has_died() {

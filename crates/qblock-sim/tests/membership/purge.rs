@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use qblock_protocol::message::block::{Accept, Commit, Read, ReadCommitted, ReadCopy};
 use qblock_protocol::message::change::ConfirmPurge;
-use qblock_protocol::message::control::{Heartbeat, NodeCommand, VolumeCommand};
+use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
 use qblock_protocol::message::inspect::{CopyCursor, FindDiscardedBlocks, ListCopies};
 use qblock_protocol::message::pending_limit::SetPendingLimit;
+use qblock_protocol::message::position::ReportPosition;
 use qblock_protocol::message::repair::{FindSettledGroups, ListEntries, ReadEntries};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{Method, PAGES_PER_BLOCK, RecordKind};
@@ -300,7 +301,7 @@ fn keeps_commit_mark_of_tombstone_across_crash_after_confirming_its_purge() {
 
 #[test]
 fn detects_rollback_of_commit_mark_that_only_its_purge_has_seen() {
-    for member_index in 0..3 {
+    for (member_index, silent_index) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
         Cluster::run(create_options_with_late_syncs(), async |cluster| {
             create_volume_and_assign_roles(&cluster).await;
             write_block(&cluster, 0).await;
@@ -313,17 +314,20 @@ fn detects_rollback_of_commit_mark_that_only_its_purge_has_seen() {
             let held_marks = network.add_rule(RuleAction::Hold, Message::is_request::<Commit>);
             discard_block(&cluster, VOLUME, 0).await;
             sleep(Duration::from_millis(50)).await;
-            let snapshot = cluster.get_disk(&name).take_snapshot();
-            network.remove_rule(held_marks);
-            network.wait_for_message(Message::is_request::<ConfirmPurge>).await;
-            // These exchanges carry witnesses too.
-            network.add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
+            let image = cluster.take_machine_image(&name);
+            // These exchanges carry positions too.
+            network.add_rule(RuleAction::Drop, Message::is_request::<ReportPosition>);
             network.add_rule(RuleAction::Drop, Message::is_request::<SetPendingLimit>);
+            network.remove_rule(held_marks);
             wait_until_true(|| count_tombstones(&cluster) == 0).await;
 
-            cluster.roll_back_disk(&name, &snapshot);
+            let silent_name = cluster.list_member_names(GROUP_ID)[silent_index].clone();
+            cluster.kill_process(&silent_name);
+            cluster.restore_machine(&name, &image);
             network.remove_faults();
             cluster.start_process(&name);
+            wait_until_true(|| sum_counters(&cluster, "detected_rollbacks") == 1).await;
+            cluster.start_process(&silent_name);
 
             wait_until_true(|| !get_group(&cluster).members.contains(&member)).await;
             assert_eq!(read_block(&cluster, READER, 0).await, 0);

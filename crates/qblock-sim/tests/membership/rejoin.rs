@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use qblock_disk::DiskSnapshot;
 use qblock_protocol::message::block::Commit;
-use qblock_protocol::message::change::{CompareWitnesses, DecisionBallot, VoteOnChanges};
+use qblock_protocol::message::change::{DecisionBallot, VoteOnChanges};
+use qblock_protocol::message::position::ReportPosition;
 use qblock_protocol::message::session::Hello;
 use qblock_protocol::{BLOCK_BYTES, Member};
 use qblock_quorum::ClusterConfig;
@@ -110,7 +111,7 @@ fn detects_rollback_from_hello_of_gateway_without_partners_or_controllers() {
         let (roles, snapshot, _) = write_around_snapshot(&cluster).await;
         kill_controllers(&cluster);
         cluster.network().add_rule(RuleAction::Drop, |message| {
-            message.is_request::<CompareWitnesses>()
+            message.is_request::<ReportPosition>()
                 || (message.is_request::<Hello>() && !message.is_from(WRITER))
         });
         cluster.roll_back_disk(&roles.first, &snapshot);

@@ -73,7 +73,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     rows: GrantRows, RequestRows, CountFreeRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode,
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
-    change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
+    change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     position: StorePositions, ReportPosition, ConfirmStart;
     relay: PollRelay, DeliverPacket;

@@ -94,12 +94,6 @@ impl Store {
         self.engine.state().log.get_durable_sequence()
     }
 
-    /// Makes everything durable, commit marks included, with one sync.
-    pub async fn sync_log(&self) -> Result<(), StoreFailed> {
-        let sequence = self.engine.state().log.get_last_sequence();
-        self.wait_until_durable(sequence).await
-    }
-
     /// Makes everything durable, commit marks included, with a proof of the sync. For shutdown.
     pub async fn flush(&self) -> Result<(), StoreFailed> {
         self.engine.flush().await
