@@ -18,7 +18,7 @@ define_methods! {
     8: AnnounceOpenVolumes => (), [Admin, Gateway];
     9: ListAnnouncedClients => Vec<String>, [Admin];
     28: CloseLostAnnouncements => (), [Admin];
-    273: StoreFence => Option<Vote<Member>>, [Admin];
+    113: StoreFence => Option<Vote<Member>>, [Admin];
 }
 
 /// A durable position of a node's log. Positions of one disk history only increase.
