@@ -12,16 +12,31 @@ mod state;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use postcard::from_bytes;
 use qblock_protocol::StateUpdate;
+use serde::{Deserialize, Serialize};
 
 pub use self::conversion::{ConvertedCatalog, transcode};
 use self::machine::{Command, StateMachine, StateMachineV1, StateMachineV2};
 
 /// The versions of the catalog and journal formats that this crate reads.
 pub const FORMAT_VERSIONS: RangeInclusive<u32> = 1..=3;
+
+/// The part of a controller's metadata by which controllers detect a rollback.
+#[derive(Deserialize)]
+pub struct DiskPositions {
+    pub history: DiskHistory,
+    pub witnesses: BTreeMap<u64, request::LogPosition>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DiskHistory {
+    earlier_boots: Vec<request::LogPosition>,
+    position: request::LogPosition,
+}
 
 /// A controller's state after a prefix of its log.
 #[derive(Clone, Debug, Default)]

@@ -3,6 +3,7 @@
 //! This crate performs no I/O. `R1` to `R15` name the rules in `docs/protocol.md`.
 
 mod acceptor;
+mod cluster_version;
 mod geometry;
 mod identifier;
 pub mod labels;
@@ -18,6 +19,7 @@ mod state;
 pub mod timeouts;
 
 pub use acceptor::{BallotRejected, BlockState, PayloadStatus};
+pub use cluster_version::{ClusterVersion, VersionRange};
 pub use geometry::{
     BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockKey, MAX_VOLUME_BYTES, MAX_WRITE_STRIPES, PAGE_BYTES,
     PAGES_PER_BLOCK, PageMask, STRIPE_BYTES, compute_group_id,
@@ -38,6 +40,5 @@ pub use state::{
     GatewayTable, GroupEntry, GroupSet, HistorySummary, Holder, InvalidAttachmentId, Liveness,
     Loss, LossScope, Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT,
     ReplicaSetChange, Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate,
-    StateUpdateV1, StateUpdateV2, Transfer, VolumeEntry, VolumeLimits, WriterId,
-    compute_device_bytes,
+    Transfer, VolumeEntry, VolumeLimits, WriterId, compute_device_bytes,
 };

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::demand::Demand;
 
-/// Version of the frame layout and of all messages. Peers with different versions refuse each other.
-pub const WIRE_FORMAT_VERSION: u32 = 4;
+/// Version of the handshake and the frame layout. Peers with different versions refuse each other.
+/// Messages follow the [`ClusterVersion`](crate::ClusterVersion) instead.
+pub const WIRE_FORMAT_VERSION: u32 = 5;
 
 /// Role named in a process's certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,7 +41,8 @@ impl fmt::Display for Role {
 
 /// A request type. Requests and replies are encoded with postcard.
 ///
-/// A message can be lost, duplicated, delayed or reordered, so every handler is idempotent.
+/// A message can be lost, duplicated, delayed or reordered, so every handler is idempotent. A method
+/// never changes its schema; see `docs/formats.md`.
 pub trait Method: Serialize + DeserializeOwned + 'static {
     /// Identifier in the frame header, unique across all methods.
     const ID: u16;

@@ -139,6 +139,7 @@ impl Cluster {
         if applied.is_empty() && self.state().history_id() == previous_id {
             return false;
         }
+        self.network.raise_cluster_version(applied.cluster_version);
         self.state_observers.borrow().iter().for_each(|observe| observe(&applied));
         self.state_changed.notify_waiters();
         true

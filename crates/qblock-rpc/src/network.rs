@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use futures::future::LocalBoxFuture;
-use qblock_protocol::Role;
+use qblock_protocol::{ClusterVersion, Role};
 use tokio::time::Instant;
 
 use crate::{Frame, RpcError, Segments};
@@ -33,6 +33,9 @@ pub trait Network {
     fn is_gateway(&self) -> bool {
         false
     }
+
+    /// Makes later connections refuse a peer that cannot serve `version`, unless a higher one is known.
+    fn raise_cluster_version(&self, _version: ClusterVersion) {}
 
     /// Returns a proof that this process sent `message`, or `None` if the network has no proofs.
     fn sign_message(&self, _message: &[u8]) -> Option<Vec<u8>> {

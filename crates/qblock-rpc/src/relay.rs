@@ -246,6 +246,10 @@ impl Network for RelayNetwork {
         })
     }
 
+    fn raise_cluster_version(&self, version: qblock_protocol::ClusterVersion) {
+        self.0.network.raise_cluster_version(version);
+    }
+
     fn listen(&self, address: &str) -> Result<Box<dyn Listener>, RpcError> {
         Ok(self.extend_listener(self.0.network.listen(address)?))
     }

@@ -12,8 +12,6 @@ use super::settings::apply_setting;
 use super::{AdminRequest, CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, ensure_value, validate_label};
 
-/// A duplicate is recognized until this many later commands have run.
-const RESULT_COUNT: usize = 16_384;
 const MAX_HOLD_DAYS: u64 = 30;
 
 impl StateMachine {
@@ -45,7 +43,7 @@ impl StateMachine {
     }
 
     pub fn get_result(&self, request_id: u64) -> Option<CommandResult> {
-        self.results.get(&request_id).cloned()
+        self.results.get(request_id).cloned()
     }
 
     pub(super) fn apply_admin_request(&mut self, request: AdminRequest) -> CommandResult {
@@ -123,12 +121,6 @@ impl StateMachine {
         let result = command(self);
         if !matches!(result, Ok(Output::HolderRequired { .. })) {
             self.results.insert(request_id, result.clone());
-            self.result_order.push_back(request_id);
-            if self.result_order.len() > RESULT_COUNT
-                && let Some(oldest_id) = self.result_order.pop_front()
-            {
-                self.results.remove(&oldest_id);
-            }
         }
         result
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AdminRequest, CommandResult, StateMachine};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Authors {
     names_by_revocation: BTreeMap<(Role, String), BTreeSet<String>>,
     setting_author_names: BTreeSet<String>,

@@ -1,4 +1,4 @@
-//! The entries of the replicated log and their results. Their encoding is a disk format.
+//! The changes that a leader can make, and their results. Of these, only `Output` is stored.
 
 use std::collections::BTreeSet;
 
@@ -8,15 +8,16 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
-    AttachEpoch, ClaimId, ClusterState, GroupEpoch, GroupId, HistoryId, HistorySummary, Holder,
-    Liveness, Member, NodeId, REPLICA_COUNT, Revision, VolumeEntry, VolumeId,
+    AttachEpoch, ClaimId, ClusterState, ClusterVersion, GroupEpoch, GroupId, HistoryId,
+    HistorySummary, Holder, Liveness, Member, NodeId, REPLICA_COUNT, Revision, VolumeEntry,
+    VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{AccessChange, Survey};
 
 /// `sender` is the node that sent a request, or `None` for an administrator.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) enum Command {
     RegisterNode {
         name: String,
@@ -112,6 +113,9 @@ pub(crate) enum Command {
     SetDistributedRevision(Revision),
     /// Gives the results of `FenceWithoutRevision` a revision, so that every process receives them.
     PublishFences,
+    /// Gives the entries of a converted catalog a revision, so that every process receives them.
+    PublishEntries,
+    RaiseClusterVersion(ClusterVersion),
     /// Records the remaining seconds of each hold, unless it was replaced. Zero ends it.
     CountDownHolds(Vec<(Hold, u64)>),
     /// An operator's command, with the name in the caller's certificate.
@@ -128,14 +132,14 @@ pub(crate) enum Command {
 }
 
 /// The fields of `RegisterNode` on which its effect depends.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct NodeRegistration {
     pub request_id: u64,
     pub replaces: Option<Member>,
     pub description: NodeDescription,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct AdminRequest {
     pub request: Administer,
     pub unix_seconds: u64,

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use postcard::ser_flavors::Size;
-use postcard::serialize_with_flavor;
+use qblock_encoding::encode_value;
 use qblock_protocol::{
-    ClusterState, DeletedVolumes, GatewayTable, GroupEntry, GroupId, NodeEntry, NodeId, Pools,
-    Revised, Revision, Revocations, Role, Settings, StateUpdate, VolumeEntry, VolumeId,
+    ClusterState, ClusterVersion, DeletedVolumes, GatewayTable, GroupEntry, GroupId, NodeEntry,
+    NodeId, Pools, Revised, Revision, Revocations, Role, Settings, StateUpdate, VolumeEntry,
+    VolumeId,
 };
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -35,6 +35,8 @@ pub(crate) struct IndexedState {
     catalog_bytes: usize,
     group_counts: BTreeMap<NodeId, u32>,
     recent_updates: VecDeque<StateUpdate>,
+    /// The arguments of [`Self::apply_update`], while they are recorded.
+    recorded_updates: Option<Vec<StateUpdate>>,
 }
 
 impl IndexedState {
@@ -80,6 +82,7 @@ impl IndexedState {
         let update_count = revision.get().saturating_sub(base_revision.get());
         let start_index = self.recent_updates.len().checked_sub(update_count as usize)?;
         let mut result = StateUpdate {
+            cluster_version: cluster.cluster_version(),
             base_revision,
             revision,
             history_id: cluster.history_id(),
@@ -135,13 +138,8 @@ impl IndexedState {
     /// The first call must list all groups.
     pub(super) fn publish_groups(&mut self, mut groups: BTreeMap<GroupId, GroupEntry>) {
         groups.values_mut().for_each(|group| group.revision = self.get_next_revision());
-        let is_placement = self.cluster.group_count() == 0;
         let (group_count, groups) = (groups.len() as u32, groups.into_iter().collect());
         self.publish_update(StateUpdate { group_count, groups, ..StateUpdate::default() });
-        if is_placement {
-            // A process without groups takes them only as one ordered list, which a scan produces.
-            self.recent_updates.clear();
-        }
     }
 
     pub(super) fn publish_volumes(&mut self, volumes: impl IntoIterator<Item = VolumeEntry>) {
@@ -155,13 +153,12 @@ impl IndexedState {
     pub(super) fn replace_volume(&mut self, volume: VolumeEntry) {
         let update = StateUpdate { volumes: vec![volume.into()], ..StateUpdate::default() };
         assert_valid_update(&self.cluster, &update);
-        self.merge_update(update);
+        self.apply_update(update);
     }
 
     pub(super) fn publish_deletion(&mut self, volume_id: VolumeId) {
         let clone = self.iter_clones(volume_id).next();
         assert!(clone.is_none(), "volume_id={volume_id} is deleted and has clone={clone:?}");
-        self.unindex_volume(volume_id);
         let mut value = DeletedVolumes::default();
         value.insert(volume_id);
         let deleted_volumes = Some(Revised { revision: self.get_next_revision(), value });
@@ -177,8 +174,25 @@ impl IndexedState {
 
     /// Skips the revisions up to `revision`, in a state that is no longer distributed.
     pub(super) fn skip_revisions(&mut self, revision: Revision) {
-        self.recent_updates.clear();
-        self.cluster.merge(StateUpdate { revision, ..StateUpdate::default() });
+        self.apply_update(StateUpdate { revision, ..StateUpdate::default() });
+    }
+
+    pub(super) fn publish_cluster_version(&mut self, cluster_version: ClusterVersion) {
+        let (base_revision, revision) = (self.cluster.revision(), self.get_next_revision());
+        self.apply_update(StateUpdate {
+            cluster_version,
+            base_revision,
+            revision,
+            ..StateUpdate::default()
+        });
+    }
+
+    pub(super) fn start_recording(&mut self) {
+        self.recorded_updates = Some(Vec::new());
+    }
+
+    pub(super) fn stop_recording(&mut self) -> Option<Vec<StateUpdate>> {
+        self.recorded_updates.take()
     }
 
     pub(super) fn get_next_revision(&self) -> Revision {
@@ -192,14 +206,35 @@ impl IndexedState {
         assert_valid_update(&self.cluster, &update);
         update.base_revision = self.cluster.revision();
         update.revision = self.get_next_revision();
-        if self.recent_updates.len() == RECENT_UPDATE_COUNT {
-            self.recent_updates.pop_front();
+        self.apply_update(update);
+    }
+
+    /// Every change passes through here, so that an effect can repeat it.
+    pub(super) fn apply_update(&mut self, update: StateUpdate) {
+        if let Some(recorded) = &mut self.recorded_updates {
+            recorded.push(update.clone());
         }
+        let (previous_revision, group_count) =
+            (self.cluster.revision(), self.cluster.group_count());
         let update = self.merge_update(update);
-        self.recent_updates.push_back(StateUpdate { gateways: None, ..update });
+        // A process without groups takes them only as one ordered list, which a scan produces.
+        if update.revision > previous_revision.next() || self.cluster.group_count() != group_count {
+            self.recent_updates.clear();
+        } else if update.revision > previous_revision {
+            if self.recent_updates.len() == RECENT_UPDATE_COUNT {
+                self.recent_updates.pop_front();
+            }
+            self.recent_updates.push_back(StateUpdate { gateways: None, ..update });
+        }
     }
 
     fn merge_update(&mut self, update: StateUpdate) -> StateUpdate {
+        if let Some(deleted) = &update.deleted_volumes {
+            let volume_ids = self.cluster.iter_volumes().map(|volume| volume.volume_id);
+            for volume_id in Vec::from_iter(volume_ids.filter(|&id| deleted.value.contains(id))) {
+                self.unindex_volume(volume_id);
+            }
+        }
         for volume in &update.volumes {
             self.unindex_volume(volume.volume_id);
             self.volume_ids.insert(volume.name.clone(), volume.volume_id);
@@ -234,7 +269,7 @@ impl IndexedState {
 }
 
 fn measure_encoded_bytes(entry: &impl Serialize) -> usize {
-    serialize_with_flavor(entry, Size::default()).expect("every entry has a postcard encoding")
+    encode_value(entry).len()
 }
 
 fn estimate_volume_bytes(volume: &VolumeEntry) -> usize {

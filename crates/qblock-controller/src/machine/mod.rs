@@ -1,4 +1,4 @@
-//! The replicated state machine. Applying a command depends on nothing but the state.
+//! The replicated state machine. The leader applies commands, and the log stores their effects.
 
 mod access;
 mod admin;
@@ -6,7 +6,9 @@ mod attachment;
 mod authors;
 mod catalog;
 mod command;
+mod conversion;
 mod deletion;
+mod effect;
 mod flatten;
 mod gateway_table;
 mod group;
@@ -19,29 +21,30 @@ mod node;
 mod pool;
 mod released_names;
 mod restore;
+mod results;
 mod settings;
 mod snapshot;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_protocol::message::control::{ControlError, HoldScope};
 use qblock_protocol::{
     ClusterState, GroupId, Holder, Incarnation, LayerId, NodeId, Revision, VolumeId,
 };
-use serde::{Deserialize, Serialize};
 
 use self::access::ReportSequences;
 pub(crate) use self::access::{AccessChange, ClientStatus, Survey, check_closed};
 pub(crate) use self::command::{AdminRequest, Command, CommandResult, NodeRegistration, Output};
+#[cfg(feature = "raft")]
+pub(crate) use self::effect::Effect;
+use self::effect::define_state_machine;
 use self::indexed_state::IndexedState;
 use self::node::Registration;
 use self::released_names::NameRelease;
 pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds, fence_volume};
+use self::results::RecentResults;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct StateMachine {
-    /// The part that every process receives. The other fields stay on the controllers.
-    state: IndexedState,
+define_state_machine! {
     last_node_id: NodeId,
     last_volume_id: VolumeId,
     /// Every new incarnation is above this one.
@@ -53,9 +56,7 @@ pub(crate) struct StateMachine {
     unclean_revisions: BTreeMap<VolumeId, Revision>,
     /// Expiry of each maintenance hold, in Unix seconds on the clock of the leader that created it.
     holds: BTreeMap<HoldScope, u64>,
-    /// Results of the latest operator commands, and their request identifiers from oldest to newest.
-    results: BTreeMap<u64, CommandResult>,
-    result_order: VecDeque<u64>,
+    results: RecentResults,
     /// Set once a node has shown a revision that this state has not issued.
     loss_evidence: Option<String>,
     /// Gateways that are expected to run.
@@ -72,6 +73,9 @@ pub(crate) struct StateMachine {
     stopped_gateway_names: BTreeSet<String>,
     /// The groups that have had no majority since the volumes received a loss for them.
     rebuilding_group_ids: BTreeSet<GroupId>,
+    /// Whether other processes can have different entries under the same revisions, until
+    /// `Command::PublishEntries`.
+    has_unpublished_entries: bool,
 }
 
 impl StateMachine {
@@ -122,6 +126,8 @@ impl StateMachine {
             Command::AddBlockLoss { sender_id, request } => {
                 self.add_block_loss(sender_id, request)?
             }
+            Command::PublishEntries => self.publish_entries(),
+            Command::RaiseClusterVersion(version) => self.state.publish_cluster_version(version),
             Command::PublishFences => self.publish_fences(),
             Command::AdoptVolumes(volumes) => {
                 volumes.into_iter().for_each(|it| self.adopt_volume(it))

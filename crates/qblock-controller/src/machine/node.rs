@@ -11,7 +11,7 @@ use super::labels::{Labels, resolve_labels};
 use super::{CommandResult, NodeRegistration, Output, StateMachine};
 use crate::validation::{validate_description, validate_label, validate_quota};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Registration {
     /// `request_id` and `replaces` of the request that created the current incarnation.
     request: Option<(u64, Option<Member>)>,

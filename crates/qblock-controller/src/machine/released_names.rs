@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::catalog::CommandContext;
 use super::{Output, StateMachine};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct NameRelease {
     volume_id: VolumeId,
     attach_epoch: AttachEpoch,

@@ -9,12 +9,11 @@ use futures::future::LocalBoxFuture;
 use openraft::rt::WatchReceiver;
 use openraft::type_config::alias::SerdeInstantOf;
 use openraft::{Instant, RaftMetrics, ReadPolicy};
-use postcard::ser_flavors::Size;
-use qblock_protocol::message::control::{ControlError, ControllerInfo, ControllerList};
+use qblock_protocol::message::control::{ControllerInfo, ControllerList};
 use qblock_protocol::message::session::{LeaderReply, NotLeader};
-use qblock_rpc::MAX_BODY_BYTES;
 
 use super::peers::Peers;
+use super::proposer::Proposer;
 use super::state_store::StateStore;
 use super::{Raft, TypeConfig};
 use crate::log::ReplicatedLog;
@@ -24,13 +23,11 @@ use crate::machine::{Command, CommandResult, StateMachine};
 /// from a majority for this long stops serving.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// An entry that fits no frame could never be replicated, and would block the log.
-const MAX_COMMAND_BYTES: usize = MAX_BODY_BYTES - (1 << 20);
-
 pub(super) struct RaftLog {
     pub raft: Raft,
     pub state_store: StateStore,
     pub peers: Rc<Peers>,
+    pub proposer: Proposer,
 }
 
 impl RaftLog {
@@ -66,6 +63,11 @@ impl RaftLog {
             controllers.sort_by(|first, second| first.name.cmp(&second.name));
             controllers
         })
+    }
+
+    async fn propose_command(&self, command: Option<Command>) -> LeaderReply<CommandResult> {
+        let term = self.get_leader_term()?;
+        self.proposer.commit(term, command).await.ok_or_else(|| self.create_redirect())
     }
 
     /// Returns the refusal that names the leader, if that is another controller.
@@ -104,20 +106,20 @@ impl ReplicatedLog for RaftLog {
     fn confirm_leadership(&self) -> LocalBoxFuture<'_, LeaderReply<()>> {
         Box::pin(async {
             let result = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
-            result.map(drop).map_err(|_| self.create_redirect())
+            result.map_err(|_| self.create_redirect())?;
+            if self.state_store.needs_conversion() {
+                tracing::info!("converting the catalog of an earlier format");
+                if let Err(error) = self.propose_command(None).await? {
+                    tracing::error!(%error, "cannot convert the catalog");
+                    return Err(self.create_redirect());
+                }
+            }
+            Ok(())
         })
     }
 
     fn commit(&self, command: Command) -> LocalBoxFuture<'_, LeaderReply<CommandResult>> {
-        Box::pin(async {
-            let command_bytes = postcard::serialize_with_flavor(&command, Size::default());
-            if command_bytes.is_ok_and(|command_bytes| command_bytes > MAX_COMMAND_BYTES) {
-                let message = format!("the command exceeds the limit of {MAX_COMMAND_BYTES} bytes");
-                return Ok(Err(ControlError::InvalidArgument(message)));
-            }
-            let result = self.raft.client_write(command).await;
-            result.map(|response| response.data).map_err(|_| self.create_redirect())
-        })
+        Box::pin(self.propose_command(Some(command)))
     }
 
     fn record_confirmation(&self, term: u64) {

@@ -6,25 +6,24 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 
 use super::TypeConfig;
 use super::database::Mutation;
+use super::entry::{self, Entry, encode_entry};
 use super::storage::Storage;
-use crate::encoding::{decode_value, encode_value};
 
 /// A batch for replication ends before it exceeds this size, unless it has only one entry.
 const MAX_BATCH_BYTES: usize = 2 << 20;
 
-type Entry = EntryOf<TypeConfig>;
 type LogId = LogIdOf<TypeConfig>;
 
 #[derive(Clone)]
 pub(super) struct LogStore(pub Rc<Storage>);
 
 fn decode_entry(bytes: &Bytes) -> io::Result<Entry> {
-    decode_value(bytes).map_err(io::Error::other)
+    entry::decode_entry(bytes).map_err(io::Error::other)
 }
 
 impl RaftLogReader<TypeConfig> for LogStore {
@@ -92,7 +91,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         I: IntoIterator<Item = Entry>,
     {
         let mutations = (entries.into_iter())
-            .map(|entry| Mutation::InsertEntry(entry.log_id.index, encode_value(&entry).into()));
+            .map(|entry| Mutation::InsertEntry(entry.log_id.index, encode_entry(entry)));
         self.0.submit_write(mutations.collect(), Box::new(|result| callback.io_completed(result)));
         Ok(())
     }

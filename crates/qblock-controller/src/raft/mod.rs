@@ -3,9 +3,12 @@
 //! A controller's Raft identifier is created with its database. A controller whose disk is empty,
 //! damaged or rolled back therefore returns as a new learner, and its old identity never votes.
 
+mod applied_state;
+mod compaction;
 mod database;
 mod database_file;
 mod duplicate;
+mod entry;
 mod environment;
 mod history;
 mod log;
@@ -15,6 +18,7 @@ mod memory;
 mod network;
 mod outage;
 mod peers;
+mod proposer;
 mod runtime;
 mod runtime_position;
 mod state_store;
@@ -23,12 +27,12 @@ mod storage;
 mod tests;
 
 use std::cell::RefCell;
+use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use std::{fmt, io};
 
 use openraft::errors::Fatal;
 use openraft::{Config, SnapshotPolicy};
@@ -37,8 +41,10 @@ use qblock_rpc::{Link, Listener, Network, Router};
 use serde::{Deserialize, Serialize};
 use tokio::select;
 
+use self::compaction::run_compaction;
 use self::database::DatabaseError;
 pub use self::database::discard_database;
+use self::entry::LogRecord;
 use self::environment::Environment;
 use self::log::RaftLog;
 use self::log_store::LogStore;
@@ -49,12 +55,11 @@ use self::outage::{is_state_kept_by_others, wait_before_reopening};
 use self::peers::Peers;
 use self::runtime::{Runtime, generate_random};
 use self::state_store::StateStore;
-use crate::machine::{Command, CommandResult};
 use crate::service::Service;
 use crate::{MAX_GROUP_COUNT, ServiceConfig};
 
 openraft::declare_raft_types!(
-    TypeConfig: D = Command, R = CommandResult, Node = ControllerAddress, AsyncRuntime = Runtime
+    TypeConfig: D = LogRecord, R = bool, Node = ControllerAddress, AsyncRuntime = Runtime
 );
 
 type Raft = openraft::Raft<TypeConfig, StateStore>;
@@ -69,13 +74,6 @@ const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_hours(1);
 struct ControllerAddress {
     name: String,
     address: String,
-}
-
-impl fmt::Display for Command {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // A command can hold the whole map, which is too much for openraft's log lines.
-        write!(formatter, "{:?}", std::mem::discriminant(self))
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -187,7 +185,12 @@ async fn run_until_rollback(
         state_store.clone(),
     );
     let raft = raft.await.map_err(|error| ControllerError::Raft(error.into()))?;
-    let log = Rc::new(RaftLog { raft: raft.clone(), state_store, peers: peers.clone() });
+    let log = Rc::new(RaftLog {
+        raft: raft.clone(),
+        state_store,
+        peers: peers.clone(),
+        proposer: Default::default(),
+    });
     let membership = Membership::new(config.clone(), log.clone(), peers.clone());
     let router =
         membership.add_routes(add_raft_routes(Router::new(|connection| connection), &raft, &peers));
@@ -215,6 +218,8 @@ async fn run_until_rollback(
             }
             _ => is_superseded = true,
         },
+        never = log.proposer.run(&raft, &log.state_store) => match never {},
+        never = run_compaction(&raft, &log.state_store) => match never {},
         never = storage.run_disk_probes(get_verification_interval) => match never {},
     }
     if let Some(error) = space_error {
@@ -238,7 +243,7 @@ fn create_raft_config() -> Config {
         // A controller that returns from a pause or a partition must not depose the leader.
         enable_pre_vote: Some(true),
         install_snapshot_timeout: 60_000,
-        // The log is also kept in memory, and an entry with the witnesses of 1,000 nodes has 15 kB.
+        // The log is also kept in memory. `compaction` limits its size in bytes.
         snapshot_policy: SnapshotPolicy::LogsSinceLast(2048),
         max_in_snapshot_log_to_keep: 512,
         backoff: Some("20ms ...300ms".into()),

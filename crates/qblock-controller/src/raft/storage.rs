@@ -10,7 +10,9 @@ use std::time::Duration;
 use std::{io, mem};
 
 use futures::future::LocalBoxFuture;
-use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+use openraft::type_config::alias::{LogIdOf, VoteOf};
+use qblock_encoding::positional;
+use qblock_migration::{DiskPositions, transcode};
 use qblock_protocol::message::session::LogPosition;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, oneshot};
@@ -19,11 +21,12 @@ use tokio::time::{Instant, sleep};
 
 use super::database::{Contents, Database, DatabaseError, Mutation};
 use super::database_file::DatabaseFile;
+use super::entry::decode_entry;
 use super::history::DiskHistory;
 use super::runtime::generate_random;
 use super::runtime_position::RuntimePosition;
 use super::{RaftId, TypeConfig};
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::{decode_or_convert, encode_value};
 
 /// A disk on which one transaction has run for this long is hung.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,9 +41,19 @@ pub(super) struct Metadata {
     pub witnesses: BTreeMap<RaftId, LogPosition>,
     /// Whether `raft_id` has ever been a voter. A removed controller must not join again.
     pub has_joined: bool,
+    #[serde(with = "positional")]
     pub vote: Option<VoteOf<TypeConfig>>,
+    #[serde(with = "positional")]
     pub committed: Option<LogIdOf<TypeConfig>>,
+    #[serde(with = "positional")]
     pub purged: Option<LogIdOf<TypeConfig>>,
+}
+
+fn convert_metadata(body: &[u8]) -> postcard::Result<Metadata> {
+    let (raft_id, DiskPositions { history, witnesses }, has_joined, vote, committed, purged) =
+        postcard::from_bytes(body)?;
+    let (history, witnesses) = (transcode(&history), transcode(&witnesses));
+    Ok(Metadata { raft_id, history, witnesses, has_joined, vote, committed, purged })
 }
 
 type Callback = Box<dyn FnOnce(io::Result<()>)>;
@@ -106,12 +119,12 @@ impl Storage {
         contents: &Contents,
     ) -> Result<Metadata, DatabaseError> {
         let mut metadata = match metadata {
-            Some(bytes) => decode_value(bytes)?,
+            Some(bytes) => decode_or_convert(bytes, |_, body| convert_metadata(body))?,
             // The identifier fits a JSON number exactly.
             None => Metadata { raft_id: generate_random::<u64>() >> 11, ..Metadata::default() },
         };
         for bytes in contents.entries.values() {
-            decode_value::<EntryOf<TypeConfig>>(bytes)?;
+            decode_entry(bytes)?;
         }
         metadata.history.start_boot(generate_random());
         Ok(metadata)

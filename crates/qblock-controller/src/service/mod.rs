@@ -28,6 +28,7 @@ mod session;
 mod status;
 mod survey;
 mod tick;
+mod upgrade;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -121,6 +122,8 @@ impl Service {
             .add_leader_route(Leader::handle_check_links)
             .add_leader_route(Leader::handle_get_link_status)
             .add_leader_route(Leader::handle_list_pools)
+            .add_leader_route(Leader::handle_get_upgrade_status)
+            .add_leader_route(Leader::handle_finalize_upgrade)
             .add_leader_route(Leader::handle_prepare_rebuild)
             .add_leader_route(Leader::handle_begin_rebuild)
             .add_leader_route(Leader::handle_restore_state)

@@ -15,7 +15,7 @@ use super::leader::Leader;
 use crate::machine::Command;
 
 /// Time without a report after which a process counts as stopped.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A gateway reports more often than a node.
 const GATEWAY_REPORT_TIMEOUT: Duration = Duration::from_secs(8);
 const REPORT_RETENTION: Duration = Duration::from_hours(1);

@@ -16,6 +16,7 @@ impl Leader {
             return self.wait_for_revision_check().await;
         }
         for plan_command in [
+            Self::plan_entry_publication,
             Self::plan_placement,
             Self::plan_liveness,
             Self::plan_volume_adoption,
@@ -64,6 +65,10 @@ impl Leader {
     fn plan_liveness(&self) -> Option<Command> {
         let changes = self.compute_liveness_changes();
         (!changes.is_empty()).then_some(Command::SetLiveness(changes))
+    }
+
+    fn plan_entry_publication(&self) -> Option<Command> {
+        self.borrow_machine().has_unpublished_entries().then_some(Command::PublishEntries)
     }
 
     fn plan_fence_publication(&self) -> Option<Command> {

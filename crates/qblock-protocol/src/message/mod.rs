@@ -14,3 +14,4 @@ pub mod relay;
 pub mod repair;
 pub mod rows;
 pub mod session;
+pub mod upgrade;

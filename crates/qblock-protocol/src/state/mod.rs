@@ -23,8 +23,6 @@ mod settings;
 mod signed;
 mod takeovers;
 mod update;
-mod version_1;
-mod version_2;
 mod volume;
 
 use std::collections::BTreeMap;
@@ -53,10 +51,8 @@ pub use self::revocations::Revocations;
 pub use self::settings::Settings;
 pub use self::signed::SignedUpdate;
 pub use self::update::{Revised, StateUpdate};
-pub use self::version_1::StateUpdateV1;
-pub use self::version_2::StateUpdateV2;
 pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits, compute_device_bytes};
-use crate::{GroupId, HistoryId, NodeId, Revision, VolumeId};
+use crate::{ClusterVersion, GroupId, HistoryId, NodeId, Revision, VolumeId};
 
 /// Number of consecutive groups that share one entry of `ClusterState::chunk_revisions`.
 const GROUPS_PER_CHUNK: usize = 64;
@@ -65,6 +61,7 @@ const GROUPS_PER_CHUNK: usize = 64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "StateUpdate", into = "StateUpdate")]
 pub struct ClusterState {
+    cluster_version: ClusterVersion,
     history_id: Option<HistoryId>,
     revision: Revision,
     highest_revision: Revision,
@@ -82,6 +79,11 @@ pub struct ClusterState {
 }
 
 impl ClusterState {
+    /// The highest version in any merged update.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.cluster_version
+    }
+
     /// Revision up to which this copy is complete. Single entries can be newer.
     pub fn revision(&self) -> Revision {
         self.revision
@@ -183,6 +185,7 @@ impl ClusterState {
             })
             .filter(|(_, group)| is_changed(group.revision));
         StateUpdate {
+            cluster_version: self.cluster_version,
             base_revision,
             revision: self.revision,
             settings: is_changed(self.settings.revision).then(|| self.settings.clone()),
@@ -210,7 +213,11 @@ impl ClusterState {
         group_ids: impl IntoIterator<Item = GroupId>,
         volume_ids: impl IntoIterator<Item = VolumeId>,
     ) -> StateUpdate {
-        let mut update = StateUpdate { history_id: self.history_id, ..StateUpdate::default() };
+        let mut update = StateUpdate {
+            cluster_version: self.cluster_version,
+            history_id: self.history_id,
+            ..StateUpdate::default()
+        };
         let mut nodes = BTreeMap::new();
         for group_id in group_ids {
             let Some(&group) = self.get_group(group_id) else { continue };
@@ -240,6 +247,8 @@ impl ClusterState {
         if self.is_other_history(update.history_id) {
             return StateUpdate::default();
         }
+        self.cluster_version = self.cluster_version.max(update.cluster_version);
+        update.cluster_version = self.cluster_version;
         update.settings.take_if(|settings| settings.revision <= self.settings.revision);
         if let Some(settings) = &update.settings {
             self.settings = settings.clone();

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use qblock_encoding::{decode_value, encode_value, positional};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
     DeletedVolumes, GatewayTable, GroupEntry, NodeEntry, Pools, Revocations, Settings, VolumeEntry,
 };
-use crate::{GroupId, HistoryId, Revision};
+use crate::{ClusterVersion, GroupId, HistoryId, Revision, VersionRange};
 
 /// A value with the revision at which the controllers last changed it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,8 +21,15 @@ pub struct Revised<T> {
 
 /// A set of entries. It includes every entry changed after `base_revision` up to `revision`; both
 /// are zero in an update that carries only selected entries.
+///
+/// Messages and files hold it as a format byte and a byte string in the tagged encoding. Its entries
+/// can therefore gain fields without changing the schema of any method.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct StateUpdate {
+    /// The sender's active version, which is also the format byte.
+    #[serde(skip)]
+    pub cluster_version: ClusterVersion,
     pub base_revision: Revision,
     pub revision: Revision,
     pub settings: Option<Revised<Settings>>,
@@ -27,15 +37,50 @@ pub struct StateUpdate {
     /// Number of groups in the cluster. Read only by a state that has no groups yet, which takes
     /// `groups` only if it lists all of them in order.
     pub group_count: u32,
+    #[serde(with = "positional")]
     pub groups: Vec<(GroupId, GroupEntry)>,
     pub volumes: Vec<Arc<VolumeEntry>>,
     pub deleted_volumes: Option<Revised<DeletedVolumes>>,
     pub revocations: Option<Revised<Revocations>>,
     pub pools: Option<Revised<Pools>>,
     pub gateways: Option<Revised<GatewayTable>>,
-    /// `None` if the sender's state is empty, in entries of the receiver's own history, and in
-    /// formats before version 3.
+    /// `None` if the sender's state is empty, and in entries of the receiver's own history.
     pub history_id: Option<HistoryId>,
+}
+
+/// The derived encoding of the fields.
+#[derive(Serialize)]
+struct BorrowedFields<'a>(#[serde(with = "StateUpdate")] &'a StateUpdate);
+
+#[derive(Deserialize)]
+struct Fields(#[serde(with = "StateUpdate")] StateUpdate);
+
+impl Serialize for StateUpdate {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return BorrowedFields(self).serialize(serializer);
+        }
+        (self.cluster_version, Bytes::from(encode_value(&BorrowedFields(self))))
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for StateUpdate {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Ok(Fields::deserialize(deserializer)?.0);
+        }
+        let (cluster_version, bytes) = <(ClusterVersion, Bytes)>::deserialize(deserializer)?;
+        let supported = VersionRange::get_supported();
+        if cluster_version > supported.newest {
+            return Err(D::Error::custom(format_args!(
+                "the state has cluster_version={cluster_version}, and this build supports \
+                 {supported}; the upgrade was finalized, so run the later release"
+            )));
+        }
+        let Fields(update) = decode_value(&bytes).map_err(D::Error::custom)?;
+        Ok(Self { cluster_version, ..update })
+    }
 }
 
 impl StateUpdate {

@@ -4,7 +4,6 @@
 
 use std::io;
 
-use qblock_protocol::WIRE_FORMAT_VERSION;
 use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use rustls::kernel::KernelConnection;
@@ -17,11 +16,8 @@ use super::record::{
     MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordDecrypter, RecordEncrypter, create_record_layer,
     parse_record_bytes,
 };
+use super::versions::{PREAMBLE, Versions, check_preamble};
 use crate::{CertificateInfo, PeerIdentity};
-
-const MAGIC: [u8; 4] = *b"QBLK";
-/// The first record that each side sends. This layout is the same in every wire format version.
-const PREAMBLE: [[u8; 4]; 2] = [MAGIC, WIRE_FORMAT_VERSION.to_le_bytes()];
 
 pub(super) struct TlsSession {
     pub peer: PeerIdentity,
@@ -73,11 +69,12 @@ macro_rules! implement_handshake {
 implement_handshake!(UnbufferedClientConnection, ClientConnectionData);
 implement_handshake!(UnbufferedServerConnection, ServerConnectionData);
 
-/// Authenticates the peer and checks its wire format version.
+/// Authenticates the peer and returns its versions if they fit `own_versions`.
 pub(super) async fn perform_handshake(
     mut handshake: impl Handshake,
+    own_versions: Versions,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> io::Result<TlsSession> {
+) -> io::Result<(TlsSession, Versions)> {
     exchange_handshake_messages(&mut handshake, stream).await?;
     let certificates = handshake.get_state().peer_certificates().unwrap_or_default();
     let certificate = certificates.first().and_then(|der| CertificateInfo::from_der(der));
@@ -86,8 +83,8 @@ pub(super) async fn perform_handshake(
     let (encrypter, decrypter) =
         handshake.into_secrets().and_then(create_record_layer).map_err(io::Error::other)?;
     let mut session = TlsSession { peer, encrypter, decrypter };
-    exchange_preambles(&mut session, stream).await?;
-    Ok(session)
+    let peer_versions = exchange_versions(&mut session, own_versions, stream).await?;
+    Ok((session, peer_versions))
 }
 
 async fn exchange_handshake_messages(
@@ -132,22 +129,33 @@ async fn exchange_handshake_messages(
 }
 
 /// A TLS 1.3 client learns only from this first read that the server rejected its certificate.
-async fn exchange_preambles(
+async fn exchange_versions(
     session: &mut TlsSession,
+    own_versions: Versions,
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> io::Result<()> {
-    let mut record = vec![0; MAX_RECORD_BYTES];
-    let record_bytes = (session.encrypter)
-        .encrypt_records(&mut PREAMBLE.as_flattened(), &mut record)
-        .map_err(io::Error::other)?;
+) -> io::Result<Versions> {
+    let (mut records, mut length) = (vec![0; 2 * MAX_RECORD_BYTES], 0);
+    for mut content in [PREAMBLE.as_flattened(), &own_versions.to_bytes()] {
+        length += (session.encrypter)
+            .encrypt_records(&mut content, &mut records[length..])
+            .map_err(io::Error::other)?;
+    }
     // If the write fails, the read still finds the alert that gives the cause.
-    let write_result = stream.write_all(&record[..record_bytes]).await;
-    record.clear();
+    let write_result = stream.write_all(&records[..length]).await;
+    check_preamble(&read_record(session, stream).await?).map_err(io::Error::other)?;
+    let peer_versions =
+        own_versions.check_peer(&read_record(session, stream).await?).map_err(io::Error::other)?;
+    write_result.map(|()| peer_versions)
+}
+
+async fn read_record(
+    session: &mut TlsSession,
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<Vec<u8>> {
+    let mut record = Vec::new();
     let body_bytes = read_header(stream, &mut record).await?;
     read_bytes(stream, &mut record, body_bytes).await?;
-    let preamble = session.decrypter.decrypt_record(&mut record).map_err(io::Error::other)?;
-    check_preamble(preamble).map_err(io::Error::other)?;
-    write_result
+    Ok(session.decrypter.decrypt_record(&mut record).map_err(io::Error::other)?.to_vec())
 }
 
 /// Appends a record's header to `input`, and returns the size of its body. Leaves it to the
@@ -169,18 +177,6 @@ async fn read_bytes(
     let start = input.len();
     input.resize(start + length, 0);
     stream.read_exact(&mut input[start..]).await.map(drop)
-}
-
-fn check_preamble(preamble: &[u8]) -> Result<(), String> {
-    match preamble.as_chunks() {
-        (fields, []) if fields == PREAMBLE => Ok(()),
-        (&[MAGIC, version], []) => Err(format!(
-            "the peer uses wire format version {} and this process uses version \
-             {WIRE_FORMAT_VERSION}; run compatible qblock releases on both",
-            u32::from_le_bytes(version)
-        )),
-        _ => Err("the peer does not use the qblock protocol".into()),
-    }
 }
 
 pub(super) fn describe_error(error: &io::Error) -> String {
@@ -214,7 +210,7 @@ pub(super) mod tests {
     use qblock_protocol::{ClusterId, Role};
 
     use super::super::tls::CurrentTls;
-    use super::{AsyncRead, AsyncWrite, PREAMBLE, TlsSession, check_preamble, perform_handshake};
+    use super::{AsyncRead, AsyncWrite, TlsSession, Versions, perform_handshake};
     use crate::CertificateAuthority;
 
     pub(in super::super) async fn connect_sessions<S: AsyncRead + AsyncWrite + Unpin>(
@@ -227,19 +223,10 @@ pub(super) mod tests {
         let credentials = authority.issue_credentials(Role::Node, "node", expiry_time).unwrap();
         credentials.save(directory.path()).unwrap();
         let tls = CurrentTls::open(directory.path()).unwrap().get();
-        let client = perform_handshake(tls.create_client(Role::Node).unwrap(), client);
-        let server = perform_handshake(tls.create_server().unwrap(), server);
-        try_join(client, server).await.unwrap().into()
-    }
-
-    #[test]
-    fn sends_version_4_preamble() {
-        assert_eq!(PREAMBLE.as_flattened(), b"QBLK\x04\0\0\0");
-    }
-
-    #[test]
-    fn names_both_versions_when_they_differ() {
-        let message = check_preamble(b"QBLK\x07\0\0\0").unwrap_err();
-        assert!(message.contains("version 7") && message.contains("version 4"), "{message}");
+        let client =
+            perform_handshake(tls.create_client(Role::Node).unwrap(), Versions::default(), client);
+        let server = perform_handshake(tls.create_server().unwrap(), Versions::default(), server);
+        let (client, server) = try_join(client, server).await.unwrap();
+        [client.0, server.0]
     }
 }

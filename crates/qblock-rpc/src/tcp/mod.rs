@@ -14,7 +14,9 @@ mod signature;
 mod socket;
 mod stream;
 mod tls;
+mod versions;
 
+use std::cell::Cell;
 use std::path::Path;
 use std::rc::Rc;
 use std::task::{Context, Poll};
@@ -22,8 +24,8 @@ use std::time::Duration;
 use std::{io, thread};
 
 use futures::future::LocalBoxFuture;
-use qblock_protocol::Role;
 use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
+use qblock_protocol::{ClusterVersion, Role, VersionRange, WIRE_FORMAT_VERSION};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -40,6 +42,7 @@ use self::resolver::{open_address_file, resolve_listen_address};
 pub use self::socket::bind_tcp_listener;
 use self::socket::connect_stream;
 use self::tls::CurrentTls;
+use self::versions::{VersionError, Versions};
 use crate::{CredentialsError, Link, Listener, Network, PeerIdentity, RpcError};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -56,6 +59,7 @@ pub struct TcpNetwork {
     tls: CurrentTls,
     resources: Rc<LinkResources>,
     network_thread: Rc<NetworkThread>,
+    active_version: Rc<Cell<Option<ClusterVersion>>>,
 }
 
 impl TcpNetwork {
@@ -71,13 +75,35 @@ impl TcpNetwork {
         credentials_directory: &Path,
         poll_duration: Duration,
     ) -> Result<Rc<dyn Network>, CredentialsError> {
+        Ok(Rc::new(Self::new(credentials_directory, poll_duration)?))
+    }
+
+    /// Returns whether the process with `role` at `address` answers with an earlier wire format.
+    pub async fn is_earlier_release(
+        credentials_directory: &Path,
+        address: &str,
+        role: Role,
+    ) -> Result<bool, CredentialsError> {
+        let network = Self::new(credentials_directory, Duration::ZERO)?;
+        let Ok(Err(error)) = timeout(HANDSHAKE_TIMEOUT, network.connect_link(address, role)).await
+        else {
+            return Ok(false);
+        };
+        let cause = error.get_ref().and_then(|source| source.downcast_ref());
+        Ok(matches!(cause, Some(VersionError::OtherWireFormat(..WIRE_FORMAT_VERSION))))
+    }
+
+    fn new(
+        credentials_directory: &Path,
+        poll_duration: Duration,
+    ) -> Result<Self, CredentialsError> {
         let tls = CurrentTls::open(credentials_directory)?;
         open_address_file(credentials_directory);
         let resources = Rc::new(LinkResources::new(Some(poll_duration)));
         let network_thread = Rc::new(NetworkThread::new(
             thread::available_parallelism().is_ok_and(|count| count.get() > 1),
         ));
-        Ok(Rc::new(Self { tls, resources, network_thread }))
+        Ok(Self { tls, resources, network_thread, active_version: Rc::default() })
     }
 
     async fn connect_link(&self, address: &str, expected_role: Role) -> io::Result<Rc<dyn Link>> {
@@ -97,7 +123,15 @@ impl TcpNetwork {
         handshake: impl Handshake,
     ) -> io::Result<Rc<dyn Link>> {
         let mut stream = configure_socket(stream)?;
-        let session = perform_handshake(handshake, &mut stream).await?;
+        let own_versions = Versions {
+            supported: VersionRange::get_supported(),
+            active: self.active_version.get(),
+        };
+        let (session, peer_versions) =
+            perform_handshake(handshake, own_versions, &mut stream).await?;
+        if matches!(session.peer.role, Role::Controller | Role::Node) {
+            self.active_version.update(|version| version.max(peer_versions.active));
+        }
         let Self { resources, network_thread, .. } = self.clone();
         Ok(Rc::new(MovableLink::start(stream, session, resources, network_thread)?))
     }
@@ -134,6 +168,10 @@ impl TcpNetwork {
 impl Network for TcpNetwork {
     fn is_gateway(&self) -> bool {
         self.tls.get().role == Role::Gateway
+    }
+
+    fn raise_cluster_version(&self, version: ClusterVersion) {
+        self.active_version.update(|known| known.max(Some(version)));
     }
 
     fn connect(

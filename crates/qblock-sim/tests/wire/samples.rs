@@ -70,8 +70,9 @@ impl<'de> Deserializer<'de> for &mut Generator {
         Err(Error::custom("no message had this type so far; add it to the generator"))
     }
 
+    /// Makes `StateUpdate` ask for its fields, instead of their encoding.
     fn is_human_readable(&self) -> bool {
-        false
+        true
     }
 
     fn deserialize_bool<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LatencyHistogram, Role};
+use crate::{LatencyHistogram, Role, VersionRange};
 
 /// Sent every few seconds. The reply lets the process follow replaced controllers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +16,7 @@ pub struct ReportProcess {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ProcessReport {
     pub version: String,
+    pub cluster_versions: VersionRange,
     pub host: String,
     pub rack: Option<String>,
     pub certificate_expires_unix_seconds: u64,

@@ -1,0 +1,103 @@
+//! The status and the finalization of a rolling upgrade.
+
+use std::collections::BTreeSet;
+
+use qblock_protocol::message::control::ControlError;
+use qblock_protocol::message::upgrade::{
+    FinalizeUpgrade, GetUpgradeStatus, ProcessVersion, UpgradeReadiness, UpgradeStatus,
+};
+use qblock_protocol::{NodeMode, Role, VersionRange};
+use qblock_rpc::ServerConnection;
+
+use super::HandlerResult;
+use super::admin::log_change;
+use super::leader::Leader;
+use super::process::REPORT_TIMEOUT;
+use crate::machine::Command;
+
+const MAX_LISTED_NAME_COUNT: usize = 20;
+
+impl Leader {
+    pub async fn handle_get_upgrade_status(
+        &self,
+        _: &ServerConnection,
+        _: GetUpgradeStatus,
+    ) -> HandlerResult<UpgradeStatus> {
+        self.confirm_state().await?;
+        Ok(self.create_upgrade_status())
+    }
+
+    pub async fn handle_finalize_upgrade(
+        &self,
+        connection: &ServerConnection,
+        FinalizeUpgrade { version, ignores_down }: FinalizeUpgrade,
+    ) -> HandlerResult<()> {
+        self.wait_for_revision_check().await?;
+        self.confirm_state().await?;
+        let status = self.create_upgrade_status();
+        if version <= status.cluster_version {
+            return Ok(());
+        }
+        let list_names = |state| {
+            let processes = status.processes.iter().filter(|process| process.state == state);
+            Vec::from_iter(processes.map(|process| &process.name).take(MAX_LISTED_NAME_COUNT))
+        };
+        let [current_names, down_names, unknown_names] =
+            [UpgradeReadiness::Current, UpgradeReadiness::Down, UpgradeReadiness::Unknown]
+                .map(list_names);
+        let reason = if !current_names.is_empty() {
+            format!("{current_names:?} run a release that lacks it; upgrade and restart them")
+        } else if !unknown_names.is_empty() {
+            format!("{unknown_names:?} have yet to report to the new leader; try again shortly")
+        } else if !down_names.is_empty() && !ignores_down {
+            format!("{down_names:?} are down; start them, or pass --ignore-down")
+        } else if version != status.cluster_version.next()
+            || !VersionRange::get_supported().contains(version)
+        {
+            format!(
+                "the leader can raise cluster_version={} only to a successor that it supports",
+                status.cluster_version
+            )
+        } else {
+            self.commit(Command::RaiseClusterVersion(version)).await?;
+            log_change(connection.peer(), format_args!("raised cluster_version to {version}"));
+            return Ok(());
+        };
+        let message = format!("cannot finalize cluster_version={version}: {reason}");
+        Err(ControlError::InvalidArgument(message).into())
+    }
+
+    fn create_upgrade_status(&self) -> UpgradeStatus {
+        let (machine, reports) = (self.borrow_machine(), self.processes.borrow());
+        let cluster_version = machine.cluster().cluster_version();
+        let controllers = self.replica.log.list_controllers().controllers.into_iter();
+        let nodes = machine.cluster().iter_nodes().filter(|node| node.mode != NodeMode::Removed);
+        let identities: BTreeSet<_> = (controllers.map(|it| (Role::Controller, it.name)))
+            .chain(nodes.map(|node| (Role::Node, node.name.clone())))
+            .chain(machine.list_known_gateway_names().into_iter().map(|name| (Role::Gateway, name)))
+            .collect();
+        let processes = Vec::from_iter(identities.into_iter().map(|identity| {
+            let report = reports.get(&identity);
+            let (role, name) = identity;
+            let silence = self.get_silence_start(report.map(|&(time, _)| time)).elapsed();
+            let is_stopped = role == Role::Gateway && machine.is_gateway_stopped(&name);
+            let state = match report {
+                _ if is_stopped || silence >= REPORT_TIMEOUT => UpgradeReadiness::Down,
+                None => UpgradeReadiness::Unknown,
+                Some((_, report)) if report.cluster_versions.contains(cluster_version.next()) => {
+                    UpgradeReadiness::Ready
+                }
+                Some(_) => UpgradeReadiness::Current,
+            };
+            ProcessVersion {
+                role,
+                name,
+                state,
+                version: report.map(|(_, report)| report.version.clone()),
+                cluster_versions: report.map(|(_, report)| report.cluster_versions),
+            }
+        }));
+        let can_finalize = processes.iter().all(|process| process.state == UpgradeReadiness::Ready);
+        UpgradeStatus { cluster_version, can_finalize, processes }
+    }
+}
