@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Error, anyhow};
 use qblock_client::ClusterDirectory;
 use qblock_gateway::Gateway;
-use qblock_protocol::Role;
 use qblock_protocol::message::control::{ProcessReport, ReportProcess};
+use qblock_protocol::{Role, VersionRange};
 use qblock_quorum::{Cluster, ControllersUnavailable};
 use tokio::time::{sleep, timeout};
 
@@ -108,6 +108,7 @@ impl<'a> ProcessReporter<'a> {
         };
         ProcessReport {
             version: env!("CARGO_PKG_VERSION").into(),
+            cluster_versions: VersionRange::get_supported(),
             host: self.host.clone().unwrap_or_else(read_host_name),
             rack: self.cluster.config().rack.clone(),
             certificate_expires_unix_seconds: convert_to_unix_seconds(certificate.expiry_time),
