@@ -109,7 +109,7 @@ pub(crate) enum Command {
     /// Permits the reuse of the names that were released up to a revision which every member stores.
     ClearReleasedNames(Revision),
     /// Records that two members of one group have all changes up to this revision, and completes the
-    /// deletion intents among them (D6).
+    /// deletion intents among them (R22).
     SetDistributedRevision(Revision),
     /// Gives the results of `FenceWithoutRevision` a revision, so that every process receives them.
     PublishFences,
