@@ -3,6 +3,7 @@
 //! Gateways, nodes and controllers run on one thread and a virtual clock, with a simulated network
 //! and in-memory disks. A [`Schedule`] draws a workload and faults from a seed. A directed test
 //! scripts them on a [`Cluster`]. Both get the same checks of the five promises and R5.
+//! [`fleet`] adds the production gateway and NBD guests.
 //!
 //! ```
 //! use qblock_sim::{Cluster, ClusterOptions};
@@ -19,6 +20,7 @@
 
 mod check;
 mod cluster;
+pub mod fleet;
 mod logging;
 mod network;
 mod process;

@@ -9,6 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use qblock_sim::fleet::{FIRST_FLEET_SEED, FleetSchedule};
 use qblock_sim::{Failure, FaultKind, Report, Schedule, format_command};
 
 #[global_allocator]
@@ -23,7 +24,7 @@ const PRINTED_FAILURES_PER_LOCATION: usize = 3;
 /// faults and requests, or RUST_LOG=trace to see every message.
 #[derive(Parser)]
 struct Arguments {
-    /// Seed of the first schedule.
+    /// Seed of the first schedule. Those from 3000000000 on have NBD guests.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Number of schedules, with consecutive seeds.
@@ -35,6 +36,9 @@ struct Arguments {
     /// Removes these faults from each schedule.
     #[arg(long, value_delimiter = ',')]
     exclude: Vec<FaultKind>,
+    /// Prints a minimal list of steps with which the seed's schedule of NBD guests fails, and runs it.
+    #[arg(long, conflicts_with = "count")]
+    minimize: bool,
 }
 
 enum Event {
@@ -52,6 +56,9 @@ struct Summary {
 
 fn main() -> ExitCode {
     let arguments = &Arguments::parse();
+    if arguments.minimize {
+        return print_minimal_schedule(arguments.seed);
+    }
     let thread_count =
         arguments.threads.or(thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let (start_time, next_index) = (Instant::now(), &AtomicU64::new(0));
@@ -93,8 +100,24 @@ fn run_schedules(arguments: &Arguments, next_index: &AtomicU64, events: &Sender<
     {
         let seed = arguments.seed.wrapping_add(index);
         send_event(Event::Started(seed));
-        send_event(Event::Ended(seed, Schedule::generate(seed, &arguments.exclude).run()));
+        let result = match seed {
+            FIRST_FLEET_SEED.. => FleetSchedule::generate(seed).run(),
+            _ => Schedule::generate(seed, &arguments.exclude).run(),
+        };
+        send_event(Event::Ended(seed, result));
     }
+}
+
+fn print_minimal_schedule(seed: u64) -> ExitCode {
+    let mut schedule = FleetSchedule::generate(seed);
+    let Some(failure) = (seed >= FIRST_FLEET_SEED).then(|| schedule.run().err()).flatten() else {
+        eprintln!("--minimize needs a seed of at least {FIRST_FLEET_SEED} whose schedule fails");
+        return ExitCode::FAILURE;
+    };
+    schedule.minimize_steps(&failure.location);
+    println!("{schedule}");
+    schedule.run().err().iter().for_each(|failure| println!("FAILED: {failure}"));
+    ExitCode::SUCCESS
 }
 
 impl Summary {

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::disk_faults::DiskDamage;
 use super::gateway::Gateway;
+use super::nbd_gateway::EventSender;
 use super::position_files::MemoryFile;
 use super::{Cluster, RunningNode};
 use crate::network::{DEAD_PEER_TIMEOUT, Endpoint, MIN_OUTAGE_DURATION, draw_duration};
@@ -47,6 +48,7 @@ pub(super) struct Host {
     /// The process's own tasks hold the strong references, so that a crash drops everything.
     pub(super) node: RefCell<Weak<RunningNode>>,
     pub(super) gateway: RefCell<Weak<Gateway>>,
+    pub(super) nbd_events: RefCell<Option<EventSender>>,
 }
 
 impl Host {
@@ -162,6 +164,7 @@ impl Cluster {
             process: RefCell::default(),
             node: RefCell::default(),
             gateway: RefCell::default(),
+            nbd_events: RefCell::default(),
         }));
         self.reset_disk_latency(&name);
         self.start_process(&name);
@@ -188,6 +191,9 @@ impl Cluster {
         match host.role {
             Role::Controller => process.spawn(self.controller_log.serve(network.clone(), listen())),
             Role::Node => process.spawn(cluster.run_node(host.clone(), listen(), network)),
+            Role::Gateway if self.options.serves_nbd => {
+                process.spawn(self.run_nbd_gateway(&host, network))
+            }
             Role::Gateway | Role::Admin | Role::Monitor | Role::Token => {
                 process.spawn(cluster.run_gateway(host.clone(), network))
             }

@@ -7,6 +7,7 @@ mod controllers;
 mod disk_faults;
 mod gateway;
 mod host;
+mod nbd_gateway;
 mod node;
 mod options;
 mod page_format;
@@ -201,7 +202,7 @@ impl Cluster {
         self.add_to_counter(name, 1);
     }
 
-    fn add_to_counter(&self, name: &str, count: u64) {
+    pub(crate) fn add_to_counter(&self, name: &str, count: u64) {
         *self.counters.borrow_mut().entry(name.to_owned()).or_default() += count;
     }
 

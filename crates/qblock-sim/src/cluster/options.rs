@@ -18,6 +18,8 @@ pub struct ClusterOptions {
     pub rack_count: usize,
     pub group_count: u32,
     pub gateway_count: usize,
+    /// Whether the gateways run the production worker for NBD guests. Otherwise each is a bare client.
+    pub serves_nbd: bool,
     pub controller_count: usize,
     /// Whether each controller runs Raft on its own log. Otherwise they share one state.
     pub uses_raft: bool,
@@ -44,6 +46,7 @@ impl Default for ClusterOptions {
             rack_count: 4,
             group_count: 1,
             gateway_count: 2,
+            serves_nbd: false,
             controller_count: 3,
             uses_raft: false,
             silence_timeout: Duration::from_secs(3),
