@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use qblock_protocol::message::position::StoredPosition;
 use qblock_protocol::message::session::{LogPosition, Witness};
-use qblock_protocol::{GroupEntry, Member, NodeId, REPLICA_COUNT, Revision, guard};
+use qblock_protocol::{GroupEntry, Member, NodeId, REPLICA_COUNT, guard};
 use qblock_store::Store;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -100,8 +100,6 @@ pub(crate) struct Identity {
     pub boot_entries: RefCell<BootEntries>,
     /// Whether the node has merged a state that the leader read after this start.
     pub has_leader_state: Cell<bool>,
-    /// The highest revision that the disk had at this start.
-    pub boot_revision: Cell<Revision>,
     /// The latest witness that arrived while the node had no incarnation.
     pub early_witness: Cell<Option<Witness>>,
     pub early_callers: EarlyCallers,
@@ -116,7 +114,6 @@ impl Identity {
             boot: Cell::default(),
             boot_entries: RefCell::default(),
             has_leader_state: Cell::default(),
-            boot_revision: Cell::default(),
             early_witness: Cell::default(),
             early_callers: EarlyCallers::default(),
         }

@@ -51,8 +51,6 @@ pub(crate) async fn release_groups(replica: &Replica) {
         {
             replica.set_group_surplus(group_id, true);
             drop_floors(replica, group_id);
-            replica.journal.set_purge_revision(group_id, None);
-            replica.journal.set_join_revision(group_id, None);
             replica.entries.check_high_water();
         }
     }

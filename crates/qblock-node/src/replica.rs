@@ -91,18 +91,6 @@ impl Replica {
         }
     }
 
-    /// Records that this node can lack any key of `group_id` that was purged up to now.
-    pub fn record_join_revision(&self, group_id: GroupId) {
-        let revision = self.cluster.state().get_group(group_id).map(|group| group.revision);
-        self.journal.set_join_revision(group_id, revision);
-    }
-
-    /// Records that this node purges keys of `group_id` now.
-    pub fn record_purge_revision(&self, group_id: GroupId) {
-        let revision = self.cluster.state().get_group(group_id).map(|group| group.revision);
-        self.journal.set_purge_revision(group_id, revision);
-    }
-
     /// Journals newly merged entries, and wakes the background work that they concern.
     pub fn handle_state_update(&self, update: &StateUpdate) {
         self.journal.append_state(update);

@@ -10,7 +10,8 @@ use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::message::control::{ControlError, ListOutdatedClients, VolumeCommand};
 use qblock_protocol::{
     BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockIndex, ClusterState, LossScope, PageMask, RecordKind,
-    STRIPE_BYTES, StripeIndex, VolumeEntry, compute_device_bytes, compute_group_id, guard,
+    STRIPE_BYTES, StripeIndex, VolumeEntry, VolumeId, compute_device_bytes, compute_group_id,
+    guard,
 };
 use qblock_quorum::{QuorumError, ReadTarget};
 use serde::Serialize;
@@ -54,6 +55,15 @@ fn iter_ancestry<'a>(
     volume: &'a Arc<VolumeEntry>,
 ) -> impl Iterator<Item = &'a Arc<VolumeEntry>> {
     successors(Some(volume), |volume| state.get_volume(volume.parent?.volume_id))
+}
+
+/// Lists the volumes of `volume_ids`, and those that descend from them.
+fn list_with_clones<'a>(
+    state: &'a ClusterState,
+    volume_ids: &BTreeSet<VolumeId>,
+) -> Vec<&'a Arc<VolumeEntry>> {
+    let is_listed = |volume: &Arc<VolumeEntry>| volume_ids.contains(&volume.volume_id);
+    state.iter_volumes().filter(|volume| iter_ancestry(state, volume).any(is_listed)).collect()
 }
 
 fn list_chain(state: &ClusterState, volume: &Arc<VolumeEntry>, target: ReadTarget) -> Chain {
@@ -121,11 +131,33 @@ impl Admin {
         }
         let loss_change_count = volume.group_rebuild_count;
         self.change_volume(&volume.name, VolumeCommand::AcceptLosses { loss_change_count }).await?;
-        // A client that misses this only keeps failing the reads, until it reaches the leader.
-        let revision = self.cluster.state().highest_revision();
-        let volume_ids = vec![volume.volume_id];
-        self.call_leader(&ListOutdatedClients { revision, volume_ids }).await.ok();
+        self.wait_for_users(volume.volume_id).await;
         Ok(())
+    }
+
+    /// Waits until the users of the volume and its clones know the cached state. One that misses an
+    /// acceptance only keeps failing the reads, until it reaches the leader.
+    async fn wait_for_users(&self, volume_id: VolumeId) {
+        let (request, user_names) = {
+            let state = self.cluster.state();
+            let volumes = list_with_clones(&state, &BTreeSet::from([volume_id]));
+            let names = volumes.iter().flat_map(|volume| volume.iter_user_names()).cloned();
+            let volume_ids = volumes.iter().map(|volume| volume.volume_id).collect();
+            let revision = state.highest_revision();
+            (ListOutdatedClients { revision, volume_ids }, BTreeSet::from_iter(names))
+        };
+        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+        while let Ok(names) = self.call_leader(&request).await
+            && !names.is_disjoint(&user_names)
+        {
+            if Instant::now() >= deadline {
+                let names = &names & &user_names;
+                return tracing::warn!(
+                    ?names,
+                    "these clients give EIO until they reach the leader"
+                );
+            }
+        }
     }
 
     /// Discards the doubtful blocks of `volume`, whose name is `name`, that would otherwise not read
@@ -164,10 +196,8 @@ impl Admin {
                 .filter(|volume| !volume.snapshots.is_empty() && is_affected(volume))
                 .map(|volume| volume.volume_id)
                 .collect();
-            let volumes = state.iter_volumes().filter(|volume| {
-                iter_ancestry(&state, volume).any(|it| affected_ids.contains(&it.volume_id))
-            });
-            let volume_ids = Vec::from_iter(volumes.map(|volume| volume.volume_id));
+            let volumes = list_with_clones(&state, &affected_ids);
+            let volume_ids = volumes.iter().map(|volume| volume.volume_id).collect();
             ListOutdatedClients { revision: state.revision(), volume_ids }
         };
         if request.volume_ids.is_empty() {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_protocol::BLOCK_BYTES;
+use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -127,10 +128,12 @@ impl VolumeState {
             return self.run_separately(batch, false).await;
         }
         let result = self.apply_requests(&batch.requests, false).await;
-        // Some of the merged requests may fit by themselves, or be of another handle.
+        // Some of the merged requests may fit by themselves, be of another handle, or touch no
+        // doubtful block.
         let needs_separate_attempts = batch.requests.len() > 1
             && result.as_ref().is_err_and(|error| {
                 matches!(error.kind(), ErrorKind::OutOfSpace | ErrorKind::NotPermitted)
+                    || matches!(error, VolumeError::Quorum(QuorumError::BlockLost { .. }))
             });
         if needs_separate_attempts {
             return self.run_separately(batch, true).await;

@@ -1,8 +1,8 @@
 //! Handlers for replica set changes, purges and the background pass.
 
 use qblock_protocol::message::control::{
-    BeginChanges, BeginChangesReply, Candidate, Detach, FenceHolder, ListCandidates, RaiseEpochs,
-    RaiseEpochsReply, RecordOutcomes, ReportResolved,
+    BeginChanges, BeginChangesReply, Candidate, ListCandidates, RaiseEpochs, RaiseEpochsReply,
+    RecordOutcomes, ReportResolved,
 };
 use qblock_protocol::{GroupId, NodeId, Role, StateUpdate};
 use qblock_rpc::ServerConnection;
@@ -13,24 +13,6 @@ use super::leader::Leader;
 use crate::machine::{Command, Output};
 
 impl Leader {
-    pub async fn handle_fence_holder(
-        &self,
-        _: &ServerConnection,
-        FenceHolder { volume_id }: FenceHolder,
-    ) -> HandlerResult<()> {
-        self.confirm_state().await?;
-        let volume = self.borrow_machine().cluster().get_volume(volume_id).cloned();
-        // A commit without effect means that the epoch has ended in another way.
-        if let Some(volume) = volume
-            && let Some(holder) = volume.holder.clone()
-        {
-            let detach =
-                Detach { volume_id, holder, attach_epoch: volume.attach_epoch, is_clean: false };
-            self.commit(Command::Detach { detach, is_silent: false }).await?;
-        }
-        Ok(())
-    }
-
     pub async fn handle_list_candidates(
         &self,
         _: &ServerConnection,

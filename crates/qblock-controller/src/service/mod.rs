@@ -147,7 +147,6 @@ impl Service {
             .add_leader_route(Leader::handle_renew_attachment)
             .add_leader_route(Leader::handle_renew_session)
             .add_leader_route(Leader::handle_decline_release)
-            .add_leader_route(Leader::handle_fence_holder)
             .add_leader_route(Leader::handle_add_block_loss)
             .add_leader_route(Leader::handle_list_outdated_clients)
             .add_leader_route(Leader::handle_fence_silent_holder);

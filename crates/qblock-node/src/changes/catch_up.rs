@@ -30,7 +30,6 @@ use crate::entries::MUTATIONS_PER_COMMIT;
 use crate::floor_votes::{has_floor_space, replace_floors};
 use crate::member_health::{MemberHealth, get_member_health};
 use crate::pacer::TransferKind;
-use crate::reclamation::{is_discarded, needs_check};
 use crate::repair::{EntryPager, find_different_buckets, find_settled_groups};
 use crate::replica::Replica;
 
@@ -78,30 +77,6 @@ impl<'a> CatchUp<'a> {
             is_last_pass: group.change.is_some(),
             sources: [members[0], members[1]],
         }
-    }
-
-    /// Durably drops the earlier copies of blocks that both sources have discarded. A group rebuild
-    /// takes every copy of an unfinished join, also one that no pass has reached.
-    pub async fn drop_discarded_copies(&self) -> Result<(), JoinError> {
-        let Self { replica, header, .. } = *self;
-        if !needs_check(replica, header.group_id) {
-            return Ok(());
-        }
-        let mut bucket_mask = 0;
-        let visit = |key, _| bucket_mask |= get_bucket_bit(key);
-        replica.entries.visit_entries(&Scope::Group(header.group_id), visit).await;
-        if bucket_mask == 0 {
-            return Ok(());
-        }
-        for chunk_mask in self.split_buckets(bucket_mask) {
-            for (key, states) in self.list_states(chunk_mask).await? {
-                if states.into_iter().all(is_discarded) && replica.store.has_slot(key) {
-                    drop_entry(replica, header, key).await?;
-                }
-            }
-        }
-        replica.log.wait_until_all_durable().await;
-        check_epoch(replica, header)
     }
 
     /// Makes one pass over each group, and returns those that succeed with the number of blocks

@@ -21,7 +21,6 @@ use super::catch_up::CatchUp;
 use super::decision::{get_undecided_group, propose_abort, propose_activation, track_changes};
 use super::earlier_copies::verify_local_copies;
 use super::outcome::record_outcomes;
-use crate::journal::Change;
 use crate::membership::{report_position, store_source_positions};
 use crate::replica::Replica;
 
@@ -199,10 +198,6 @@ impl<'a> Join<'a> {
             verify_local_copies(replica, catch_up.header, &catch_up.sources).await?;
             self.verified_group_ids.borrow_mut().insert(group_id);
         }
-        if !replica.journal.has_unfinished_join(group_id) {
-            catch_up.drop_discarded_copies().await?;
-            replica.journal.append(Change::UnfinishedJoin(group_id, Some(group.epoch)));
-        }
         Ok(catch_up)
     }
 
@@ -251,7 +246,6 @@ impl<'a> Join<'a> {
         track_changes(replica, change_ids);
         let activation = async {
             let ready_ids = self.run_last_passes(change_ids).await;
-            ready_ids.iter().for_each(|&(group_id, _)| replica.record_join_revision(group_id));
             let steps =
                 try_join(self.obtain_row_grants(&ready_ids), self.report_copies(&ready_ids));
             if self.record_result(steps.await).is_some()
@@ -268,12 +262,6 @@ impl<'a> Join<'a> {
             () = sleep(max_duration) => {}
         }
         propose_abort(replica, change_ids, &mut 0).await;
-        for &(group_id, _) in change_ids {
-            let group = replica.cluster.state().get_group(group_id).copied();
-            if group.is_some_and(|group| group.members.contains(&self.offer.change.joining)) {
-                replica.journal.append(Change::UnfinishedJoin(group_id, None));
-            }
-        }
         timeout(replica.config.membership.reply_timeout, record_outcomes(replica)).await.ok();
     }
 

@@ -75,10 +75,10 @@ fn apply_change(contents: &mut Contents, change: earlier::Change) {
         }
         Earlier::FloorDefaults(it) => return contents.floors.restore_defaults(transcode(&it)),
         Earlier::ScrubCursor(cursor) => Change::ScrubCursor(transcode(&cursor)),
-        Earlier::UnfinishedJoin(group_id, epoch) => Change::UnfinishedJoin(group_id, epoch),
         Earlier::AcknowledgedQuota(quota_bytes) => Change::AcknowledgedQuota(quota_bytes),
         // A fence refused requests of an earlier wire format, and the rest is evidence of purges.
         Earlier::ReservationFence(..)
+        | Earlier::UnfinishedJoin(..)
         | Earlier::Purge(..)
         | Earlier::CheckedRevision(_)
         | Earlier::PurgeRevision(..)

@@ -23,7 +23,6 @@ use crate::NodeError;
 use crate::floors::Floors;
 use crate::membership::{Metadata, MetadataChange};
 use crate::pending_limits::LimitLedger;
-use crate::purge::PurgeHistory;
 use crate::repair::ScrubCursor;
 use crate::rows::RowLedger;
 
@@ -67,9 +66,7 @@ impl Journal {
             })?;
         }
         if recovery.outcome != RecoveryOutcome::Intact {
-            // A missing entry can then be lost instead of purged.
-            contents.purge_history = PurgeHistory::default();
-            (contents.checked_revision, contents.image_revision) = (None, None);
+            contents.checked_revision = None;
         }
         Ok(Self {
             contents: RefCell::new(contents),
@@ -107,53 +104,12 @@ impl Journal {
         self.contents.borrow().scrub_cursor
     }
 
-    pub fn purge_history(&self) -> Ref<'_, PurgeHistory> {
-        Ref::map(self.contents.borrow(), |contents| &contents.purge_history)
-    }
-
     pub fn get_acknowledged_quota_bytes(&self) -> Option<u64> {
         self.contents.borrow().acknowledged_quota_bytes
     }
 
-    pub fn has_unfinished_join(&self, group_id: GroupId) -> bool {
-        self.contents.borrow().unfinished_joins.contains_key(&group_id)
-    }
-
     pub fn get_checked_revision(&self) -> Revision {
         self.contents.borrow().checked_revision.unwrap_or_default()
-    }
-
-    pub fn get_image_revision(&self) -> Option<Revision> {
-        self.contents.borrow().image_revision
-    }
-
-    pub fn get_purge_revision(&self, group_id: GroupId) -> Option<Revision> {
-        self.contents.borrow().purge_revisions.get(&group_id).copied()
-    }
-
-    pub fn set_purge_revision(&self, group_id: GroupId, revision: Option<Revision>) {
-        if self.get_purge_revision(group_id) != revision {
-            self.append(Change::PurgeRevision(group_id, revision));
-        }
-    }
-
-    /// Returns the revision up to which `group_id` can have had purges that this journal does not record.
-    pub fn get_join_revision(&self, group_id: GroupId) -> Option<Revision> {
-        let contents = self.contents.borrow();
-        contents.join_revisions.get(&group_id).copied().max(contents.upgrade_revision)
-    }
-
-    pub fn set_join_revision(&self, group_id: GroupId, revision: Option<Revision>) {
-        if self.contents.borrow().join_revisions.get(&group_id).copied() != revision {
-            self.append(Change::JoinRevision(group_id, revision));
-        }
-    }
-
-    /// Must precede the first write of each start.
-    pub fn record_upgrade_revision(&self, outcome: RecoveryOutcome, _: &ClusterState) {
-        if outcome == RecoveryOutcome::Empty {
-            self.append(Change::UpgradeRevision(Revision::ZERO));
-        }
     }
 
     /// Applies `change` and queues it.

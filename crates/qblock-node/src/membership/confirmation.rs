@@ -9,9 +9,7 @@ use qblock_store::{Recovery, RecoveryOutcome};
 use super::identity::check_witness;
 use super::metadata::{Metadata, MetadataChange, Registration};
 use crate::identity::IdentityEvent;
-use crate::journal::Change;
 use crate::position_files::{OwnPosition, RuntimePosition};
-use crate::purge::PurgeSummary;
 use crate::replica::Replica;
 use crate::{NodeError, RuntimeFile};
 
@@ -25,7 +23,6 @@ pub(crate) async fn check_position_files(
     let (witnesses, runtime) = (files.read_witness_file().await?, files.read_runtime_file());
     // Any other store requests a new incarnation, whose number a reinstalled cluster can reuse.
     if recovery.outcome == RecoveryOutcome::Intact {
-        let stored_member = replica.identity.get_member();
         if guard!("R9.start-checks-witness-file") {
             witnesses.into_iter().for_each(|witness| check_witness(replica, witness));
         }
@@ -36,11 +33,6 @@ pub(crate) async fn check_position_files(
             if is_confirmed || !guard!("R9.restart-inherits-only-confirmation") {
                 replica.identity.handle_event(IdentityEvent::Confirmed(position.witness.member));
             }
-        }
-        // Only here is the state still that of the restored disk.
-        if let Some(retired) = stored_member.filter(|_| replica.identity.get_member().is_none()) {
-            let summary = PurgeSummary::from_stored_state(&replica.cluster.state(), retired);
-            replica.journal.append(Change::Purge(retired, summary));
         }
     }
     files.start_writing().await

@@ -9,7 +9,6 @@ use super::adoption::BootEntries;
 use super::metadata::{MetadataChange, Registration, is_position_lost};
 use crate::NodeError;
 use crate::identity::IdentityEvent;
-use crate::journal::Change;
 use crate::replica::Replica;
 
 /// Fails if the stored map gives the stored member another name than the certificate does.
@@ -55,8 +54,6 @@ pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Resul
     if replica.journal.metadata().has_uncertified_votes {
         identity.boot_entries.replace(BootEntries::from_state(&replica.cluster.state()));
     }
-    identity.boot_revision.set(replica.cluster.state().highest_revision());
-    replica.journal.record_upgrade_revision(recovery.outcome, &replica.cluster.state());
     let previous_boot = replica.journal.metadata().boots.last().copied().unwrap_or_default();
     identity.boot.set(LogPosition {
         boot_count: previous_boot.boot_count + 1,
@@ -127,9 +124,6 @@ fn handle_rollback(replica: &Replica, member: Member, evidence: &dyn std::fmt::D
         "the disk was rolled back or copied; rejoining as a new incarnation"
     );
     replica.counters.borrow_mut().detected_rollbacks += 1;
-    let is_image_unchanged = replica.counters.borrow().write_count == 0;
-    let revision = is_image_unchanged.then(|| replica.identity.boot_revision.get());
-    replica.journal.append(Change::ImageRevision(revision));
     request_incarnation(replica, Some(member));
 }
 

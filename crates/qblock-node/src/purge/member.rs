@@ -1,16 +1,14 @@
 //! Each member's part in a purge: confirming the records, and dropping them (R10).
 
+use qblock_protocol::BlockKey;
 use qblock_protocol::message::change::{ConfirmPurge, PurgeBatch, PurgeCandidate, PurgeRecords};
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{BlockKey, GroupId, RecordKind};
 use qblock_store::DropEvidence;
 use tokio::task::yield_now;
 
 use super::candidate::find_candidate;
-use super::history::PurgeSummary;
 use crate::entries::MUTATION_BATCH_SIZE;
-use crate::journal::Change;
 use crate::replica::Replica;
 use crate::rows::Rows;
 
@@ -42,27 +40,10 @@ pub(super) async fn confirm_records(
     Some((replica.identity.get_witness()?, results))
 }
 
-fn record_purge(replica: &Replica, group_id: GroupId, candidates: &[PurgeCandidate]) {
-    let mut summary = PurgeSummary::default();
-    for &PurgeCandidate { key, .. } in candidates {
-        if let Some(record) = replica.store.get_state(key).map(|state| state.record)
-            && record.kind == RecordKind::Tombstone
-        {
-            summary.group_ids.insert(group_id.get());
-            summary.raise_version(key.volume_id, record.version);
-        }
-    }
-    if let Some(member) = replica.identity.get_member().filter(|_| !summary.versions.is_empty()) {
-        replica.journal.append(Change::Purge(member, summary));
-        replica.record_purge_revision(group_id);
-    }
-}
-
 pub(super) async fn purge_records(replica: &Replica, rows: &Rows, request: &PurgeRecords) {
     let PurgeRecords(batch) = request;
     let purgeable = batch.candidates.iter().filter(|&&other| is_purgeable(replica, batch, other));
     let candidates = Vec::from_iter(purgeable.copied());
-    record_purge(replica, batch.group_id, &candidates);
     let _guard = rows.withhold_purged_rows(batch.group_id, candidates.len() as u32).await;
     for candidates in candidates.chunks(MUTATION_BATCH_SIZE) {
         replica.log.wait_for_space(candidates.len(), 0).await;

@@ -6,7 +6,6 @@
 
 mod candidate;
 mod coordinator;
-mod history;
 mod kept_records;
 mod member;
 mod parent_blocks;
@@ -20,7 +19,6 @@ use tokio::time::{Instant, sleep};
 
 use self::candidate::count_records_without_payload;
 use self::coordinator::Coordinator;
-pub(crate) use self::history::{PurgeHistory, PurgeSummary};
 use self::kept_records::KeptRecords;
 use self::member::{confirm_records, purge_records};
 use self::schedule::{PurgeResult, PurgeSchedule, PurgeScope, TableCounts};

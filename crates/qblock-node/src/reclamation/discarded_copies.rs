@@ -1,4 +1,5 @@
-//! Drops the surplus and cached copies of discarded blocks, so that no group rebuild restores them.
+//! Drops the surplus and cached copies of discarded blocks, so that no group rebuild takes them as
+//! candidates (R21).
 //!
 //! A purge removes the last record of a discard, and changes the group's entry first (R10). After
 //! each change of an entry, the node therefore compares its copies with that group's voters.
@@ -38,7 +39,7 @@ pub(crate) async fn handle_find_discarded_blocks(
 }
 
 /// Returns whether a voter whose entry has `state` counts the block as discarded.
-pub(crate) fn is_discarded(state: Option<BlockState>) -> bool {
+fn is_discarded(state: Option<BlockState>) -> bool {
     state.is_none_or(|state| state.is_committed && state.record.kind != RecordKind::Payload)
 }
 
@@ -64,7 +65,7 @@ pub(crate) async fn run_discard_checks(replica: Rc<Replica>) {
     }
 }
 
-pub(crate) fn needs_check(replica: &Replica, group_id: GroupId) -> bool {
+fn needs_check(replica: &Replica, group_id: GroupId) -> bool {
     let checked_revision = replica.checked_revisions.borrow().get_revision(group_id);
     replica
         .cluster

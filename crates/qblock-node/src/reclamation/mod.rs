@@ -11,9 +11,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 
 pub(crate) use self::demotion::run_demotion;
-pub(crate) use self::discarded_copies::{
-    handle_find_discarded_blocks, is_discarded, needs_check, run_discard_checks,
-};
+pub(crate) use self::discarded_copies::{handle_find_discarded_blocks, run_discard_checks};
 pub(crate) use self::garbage::{drop_unreachable_entries, run_garbage_collection};
 
 /// Number of copies that one batch examines, which bounds the delay of foreground requests.

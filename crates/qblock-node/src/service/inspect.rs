@@ -26,17 +26,7 @@ const CONCURRENT_VERIFICATIONS: usize = 8;
 pub(crate) async fn handle_list_copies(replica: &Replica, request: ListCopies) -> CopyPage {
     let ListCopies { start, end_group_id, is_verified } = request;
     let page_size = if is_verified { VERIFIED_PAGE_SIZE } else { LISTING_PAGE_SIZE };
-    let is_from_unfinished_join = replica.journal.has_unfinished_join(start.group_id);
-    let purged_versions = replica.journal.purge_history().get_purged_versions(start.group_id);
-    let mut page = CopyPage {
-        is_from_unfinished_join,
-        purged_versions,
-        checked_revision: replica.checked_revisions.borrow().get_revision(start.group_id),
-        join_revision: replica.journal.get_join_revision(start.group_id),
-        image_revision: replica.journal.get_image_revision(),
-        purge_revision: replica.journal.get_purge_revision(start.group_id),
-        ..CopyPage::default()
-    };
+    let mut page = CopyPage::default();
     let end_index = end_group_id.get().min(replica.config.store.group_count);
     for group_id in (start.group_id.get()..end_index).map(GroupId::new) {
         let after = start.after.filter(|_| group_id == start.group_id);

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::control::NodeReport;
 use crate::{
-    BlockIndex, BlockKey, BlockState, GroupId, LayerId, NodeId, REPLICA_COUNT, Record, Revision,
-    Version, VolumeEntry, VolumeId, define_methods,
+    BlockIndex, BlockKey, BlockState, GroupId, LayerId, NodeId, REPLICA_COUNT, Record, VolumeEntry,
+    VolumeId, define_methods,
 };
 
 define_methods! {
@@ -67,22 +67,6 @@ pub struct CopyPage {
     pub copies: Vec<CopyReport>,
     /// The next request's `start`; `None` at the end.
     pub next: Option<CopyCursor>,
-    /// Whether the node copied the first group's entries in order to join it, and knows of no purge
-    /// in that group since.
-    pub is_from_unfinished_join: bool,
-    /// If an incarnation of the node is a member of the first group: the version of each volume
-    /// up to which a missing entry counts as purged.
-    pub purged_versions: BTreeMap<VolumeId, Version>,
-    /// The node has dropped its surplus and cached copies of the first group's blocks that were purged
-    /// up to this revision. Zero if it has not checked them.
-    pub checked_revision: Revision,
-    /// The first group's revision at the node's latest purge in it, if any.
-    pub purge_revision: Option<Revision>,
-    /// The revision up to which the first group can have had purges that `purged_versions` omits:
-    /// those before the node's join or upgrade. `None` if the node has lost its journal.
-    pub join_revision: Option<Revision>,
-    /// The highest revision in the image to which the node's disk was last rolled back, if known.
-    pub image_revision: Option<Revision>,
 }
 
 /// Asks for each key whether the node has no entry, or a committed one without payload. The reply is

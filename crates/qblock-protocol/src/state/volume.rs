@@ -110,7 +110,7 @@ pub struct VolumeEntry {
     pub unlocked_layer_id: Option<LayerId>,
     /// The gateways to which `unlocked_layer_id` does not apply, because such a client was still connected.
     pub former_user_names: BTreeSet<String>,
-    /// Reads in these scopes fail until the block is overwritten or the losses are accepted (D5).
+    /// Reads in these scopes fail until the block is overwritten or the losses are accepted (R21).
     pub losses: Vec<Loss>,
     /// The head layer at the latest change of `losses`, which can change the blocks of lower layers.
     pub rebuilt_layer_id: LayerId,

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use qblock_protocol::{
     Ballot, BlockKey, BlockState, ClusterState, GroupEpoch, LayerId, Member, Parent, PayloadStatus,
-    QUORUM_SIZE, Record, RecordKind, Version,
+    QUORUM_SIZE, Record, RecordKind, Version, VolumeEntry, VolumeId,
 };
 use qblock_store::{DropCounts, LogSequence};
 use tokio::time::Instant;
@@ -21,6 +22,8 @@ pub(crate) struct CopyMonitor {
     keys: BTreeMap<BlockKey, KeyHistory>,
     /// Checked again after each recovery, because the new member's copies must be durable.
     activations: Vec<Activation>,
+    /// The latest entry in which each volume had losses. No record that they cover is required (R21).
+    entries_with_losses: BTreeMap<VolumeId, Arc<VolumeEntry>>,
 }
 
 /// What a node held when it was last seen running.
@@ -161,6 +164,9 @@ impl CopyMonitor {
     }
 
     fn scan_nodes(&mut self, cluster: &Cluster) {
+        let catalog = cluster.borrow_state();
+        let volumes = catalog.iter_volumes().filter(|volume| !volume.losses.is_empty());
+        self.entries_with_losses.extend(volumes.map(|volume| (volume.volume_id, volume.clone())));
         for node in cluster.list_running_nodes() {
             self.scan_node(&cluster.groups.borrow(), &node);
         }
@@ -322,11 +328,10 @@ impl CopyMonitor {
     ) -> impl Iterator<Item = (BlockKey, Record, GroupEpoch)> + 'a {
         self.keys.iter().filter_map(|(&key, history)| {
             let (record, group_epoch) = history.durably_committed?;
-            (record.kind == RecordKind::Payload && self.is_reachable(catalog, key)).then_some((
-                key,
-                record,
-                group_epoch,
-            ))
+            let is_lost = (self.entries_with_losses.get(&key.volume_id))
+                .is_some_and(|volume| volume.is_doubtful(key.layer_id, key, record));
+            (record.kind == RecordKind::Payload && !is_lost && self.is_reachable(catalog, key))
+                .then_some((key, record, group_epoch))
         })
     }
 

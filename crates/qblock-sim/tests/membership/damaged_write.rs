@@ -198,16 +198,22 @@ fn keeps_damaged_uncommitted_version_while_no_leader_adds_its_loss() {
 /// No node replaces the removed one, so the group keeps its epoch.
 #[test]
 fn fails_read_of_cached_snapshot_block_whose_version_was_given_up() {
-    let options = ClusterOptions { node_slot_counts: vec![200; 3], ..ClusterOptions::default() };
+    let options =
+        ClusterOptions { node_slot_counts: vec![200; 3], ..create_options_with_lasting_credits() };
     Cluster::run(options, async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
         let [holder_name, lost_name, missing_name] = cluster.list_member_names(GROUP_ID);
         let client = cluster.connect_client(
             "rack-0",
-            ClientConfig { name: "client".into(), ..ClientConfig::default() },
+            ClientConfig {
+                name: "client".into(),
+                ..create_options_with_lasting_credits().client_config
+            },
         );
         let volume = client.open_volume(VOLUME).await.unwrap();
+        volume.write(0, Bytes::from(vec![2; 2 * BLOCK_BYTES])).await.unwrap();
         cluster.wait_until_healed().await;
+        sleep(Duration::from_secs(3)).await;
         cluster.kill_process(&missing_name);
         let network = cluster.network();
         network.add_rule(RuleAction::Drop, Message::is_request::<Commit>);

@@ -5,10 +5,10 @@ use std::time::Duration;
 use qblock_protocol::message::block::{Accept, Commit, Read, ReadCommitted, ReadCopy};
 use qblock_protocol::message::change::ConfirmPurge;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
-use qblock_protocol::message::inspect::{CopyCursor, FindDiscardedBlocks, ListCopies};
+use qblock_protocol::message::inspect::FindDiscardedBlocks;
 use qblock_protocol::message::pending_limit::SetPendingLimit;
 use qblock_protocol::message::position::ReportPosition;
-use qblock_protocol::message::repair::{FindSettledGroups, ListEntries, ReadEntries};
+use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{Method, PAGES_PER_BLOCK, RecordKind};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
@@ -161,31 +161,6 @@ fn former_member_drops_only_copy_of_block_that_was_purged_while_it_was_down() {
 }
 
 #[test]
-fn restored_member_reports_no_check_of_its_copies_before_it_has_rejoined() {
-    Cluster::run(create_options(), async |cluster| {
-        let roles = create_volume_and_assign_roles(&cluster).await;
-        write_block(&cluster, 0).await;
-        cluster.wait_until_healed().await;
-        let image = cluster.get_disk(&roles.leaving).take_snapshot();
-        discard_block(&cluster, VOLUME, 0).await;
-        wait_until_true(|| count_tombstones(&cluster) == 0).await;
-        cluster.cut_power(&roles.first);
-        cluster.roll_back_disk(&roles.leaving, &image);
-
-        cluster.start_process(&roles.leaving);
-        sleep(OBSERVATION_PERIOD).await;
-
-        let admin = cluster.connect_admin();
-        let node_id = admin.fetch_state().await.unwrap().find_node(&roles.leaving).unwrap().node_id;
-        let start = CopyCursor { group_id: GROUP_ID, after: None };
-        let request = ListCopies { start, end_group_id: GROUP_ID.next(), is_verified: false };
-        let page = admin.cluster().call_node(node_id, &request).await.unwrap();
-        assert_eq!(page.copies.len(), 1);
-        assert!(page.checked_revision < get_group(&cluster).revision, "page={page:?}");
-    });
-}
-
-#[test]
 fn returning_node_discards_surplus_copy_of_purged_block() {
     Cluster::run(create_options(), async |cluster| {
         cluster
@@ -206,46 +181,6 @@ fn returning_node_discards_surplus_copy_of_purged_block() {
         assert_eq!(list_states(&cluster, &roles.leaving), []);
         cluster.cut_power(&roles.first);
         assert_eq!(read_block(&cluster, READER, 0).await, 0);
-    });
-}
-
-/// A group rebuild takes every copy of an unfinished join.
-#[test]
-fn joining_node_drops_only_copy_of_purged_block_before_it_reports_unfinished_join() {
-    Cluster::run(create_options(), async |cluster| {
-        let network = cluster.network();
-        network.add_rule(RuleAction::Drop, |message| message.is_request::<FindDiscardedBlocks>());
-        let roles = create_volume_and_assign_roles(&cluster).await;
-        write_block(&cluster, 0).await;
-        write_block(&cluster, 1).await;
-        drain_node(&cluster, &roles.leaving).await;
-        wait_until_true(|| get_usage(&cluster, &roles.leaving).surplus_slots == 2).await;
-        discard_block(&cluster, VOLUME, 0).await;
-        wait_until_true(|| count_tombstones(&cluster) == 0).await;
-        assert_eq!(get_usage(&cluster, &roles.leaving).surplus_slots, 2);
-        // Each pass of the join starts with this request.
-        let name = roles.leaving.clone();
-        let rule_id = network.add_rule(RuleAction::Drop, move |message| {
-            message.is_request::<FindSettledGroups>() && message.is_from(&name)
-        });
-
-        cluster.administer_node(&roles.leaving, NodeCommand::CancelDrain).await.unwrap();
-        drain_node(&cluster, &roles.joining).await;
-
-        let admin = cluster.connect_admin();
-        let node_id = admin.fetch_state().await.unwrap().find_node(&roles.leaving).unwrap().node_id;
-        let start = CopyCursor { group_id: GROUP_ID, after: None };
-        let request = ListCopies { start, end_group_id: GROUP_ID.next(), is_verified: false };
-        let page = loop {
-            let page = admin.cluster().call_node(node_id, &request).await.unwrap();
-            if page.is_from_unfinished_join {
-                break page;
-            }
-            sleep(Duration::from_millis(10)).await;
-        };
-        assert_eq!(Vec::from_iter(page.copies.iter().map(|copy| copy.key.block_index.get())), [1]);
-        network.remove_rule(rule_id);
-        wait_until_member(&cluster, &roles.leaving).await;
     });
 }
 

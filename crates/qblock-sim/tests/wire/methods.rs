@@ -62,7 +62,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListPools, ProbeControllerDisk,
         RegisterNode, Heartbeat;
     session: StoreFence;
-    control: FenceHolder,
+    control: AddBlockLoss, ListOutdatedClients,
         ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, ReportEndedSessions, CheckSilentUsers, Reattach,
         PollSession, Attach, Detach, RenewAttachment, DeclineRelease,

@@ -230,7 +230,7 @@ pub enum VolumeCommand {
     ForceRename {
         new_name: String,
     },
-    /// Deletes the volume's losses (D5). Refused if they have changed since the entry that had
+    /// Deletes the volume's losses (R21). Refused if they have changed since the entry that had
     /// `loss_change_count`, or while one of their groups has no majority.
     AcceptLosses {
         loss_change_count: u32,

@@ -221,13 +221,6 @@ pub struct FenceSilentHolder {
     pub attach_epoch: AttachEpoch,
 }
 
-/// Ends the volume's present attachment uncleanly, also if its holder is live. The holder attaches
-/// again, without the versions that it has cached.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FenceHolder {
-    pub volume_id: VolumeId,
-}
-
 /// Shows that a session is alive while the reply to its poll is still arriving.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewSession {

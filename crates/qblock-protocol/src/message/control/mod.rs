@@ -24,9 +24,9 @@ pub use self::admin::{
     VolumeCommand,
 };
 pub use self::attachment::{
-    Attach, AttachReply, CheckSilentUsers, ClientState, DeclineRelease, Detach, FenceHolder,
-    FenceSilentHolder, HandleOrigin, HolderAction, HolderRequest, ListOpenVolumes, OpenTarget,
-    OpenTargets, OpenVolumes, PollReply, PollSession, Reattach, RenewAttachment, RenewSession,
+    Attach, AttachReply, CheckSilentUsers, ClientState, DeclineRelease, Detach, FenceSilentHolder,
+    HandleOrigin, HolderAction, HolderRequest, ListOpenVolumes, OpenTarget, OpenTargets,
+    OpenVolumes, PollReply, PollSession, Reattach, RenewAttachment, RenewSession,
     ReportEndedSessions, ReportOpenVolumes, UserCheck,
 };
 pub use self::claims::{
@@ -69,7 +69,6 @@ define_methods! {
     110: RegisterNode => ControlReply<RegisterNodeReply>, [Node];
     111: Heartbeat => ControlReply<HeartbeatReply>, [Node];
 
-    119: FenceHolder => ControlReply<()>, [Admin];
     117: AddBlockLoss => ControlReply<StateUpdate>, [Node];
     118: ListOutdatedClients => ControlReply<BTreeSet<String>>, [Admin];
     120: ListCandidates => ControlReply<Vec<Candidate>>, [Admin, Node];
