@@ -5,34 +5,21 @@
 
 use std::sync::Arc;
 
-use qblock_protocol::{ClusterState, NodeEntry, Revision, StateUpdate, VolumeEntry};
+use qblock_protocol::{
+    Claim, ClaimState, ClusterState, NodeEntry, Revision, StateUpdate, VolumeEntry,
+};
 
 /// Returns the entries of `backup` to merge into `observed`. A volume that the nodes list takes only
-/// its size and the fields that only add restrictions, so it keeps its attachment and unclean mark.
+/// its size and the fields that only add restrictions, so it keeps its holder and unclean mark.
 pub(super) fn select_backup_entries(observed: &ClusterState, backup: &ClusterState) -> StateUpdate {
     let mut update = backup.create_update(Revision::ZERO);
     for saved in &mut update.volumes {
         let Some(volume) = observed.get_volume(saved.volume_id) else { continue };
-        let mut displaced_sessions = volume.displaced_sessions.clone();
-        for (session, &epoch) in &saved.displaced_sessions {
-            let known_epoch = displaced_sessions.entry(session.clone()).or_insert(epoch);
-            *known_epoch = epoch.max(*known_epoch);
-        }
-        let mut rebuild_takeovers = volume.rebuild_takeovers.clone();
-        for (&epoch, takeovers) in &saved.rebuild_takeovers {
-            let known = rebuild_takeovers.entry(epoch).or_default();
-            if known.count_writers() < takeovers.count_writers() {
-                known.clone_from(takeovers);
-            }
-        }
         *saved = Arc::new(VolumeEntry {
-            rebuild_takeovers,
-            displaced_sessions,
-            revert_epoch: saved.revert_epoch.max(volume.revert_epoch),
-            forced_detach_epoch: saved.forced_detach_epoch.max(volume.forced_detach_epoch),
+            claims: merge_claims(volume, saved),
+            writer_revision: saved.writer_revision.max(volume.writer_revision),
             rebuilt_layer_id: saved.rebuilt_layer_id.max(volume.rebuilt_layer_id),
             group_rebuild_count: saved.group_rebuild_count.max(volume.group_rebuild_count),
-            unlock_count: saved.unlock_count.max(volume.unlock_count),
             revision: saved.revision,
             size_bytes: saved.size_bytes,
             attach_epoch: saved.attach_epoch.max(volume.attach_epoch),
@@ -41,6 +28,27 @@ pub(super) fn select_backup_entries(observed: &ClusterState, backup: &ClusterSta
         });
     }
     update
+}
+
+/// Keeps the claims of both entries. Of two for one owner and export name, a stale one wins.
+fn merge_claims(observed: &VolumeEntry, saved: &VolumeEntry) -> Vec<Claim> {
+    let mut claims = observed.claims.clone();
+    if saved.revision <= observed.revision {
+        return claims;
+    }
+    for claim in &saved.claims {
+        match claims.iter_mut().find(|other| {
+            other.is_owned_by(&claim.owner, claim.is_gateway)
+                && other.snapshot_name == claim.snapshot_name
+        }) {
+            Some(other) if other.state.is_active() && !claim.state.is_active() => {
+                other.state = claim.state
+            }
+            Some(_) => {}
+            None => claims.push(claim.clone()),
+        }
+    }
+    claims
 }
 
 /// Describes a difference between `backup` and `observed`, the nodes' state, that no change after
@@ -90,12 +98,19 @@ pub(super) fn find_conflicting_change(
 fn preserves_content(observed: &VolumeEntry, saved: &VolumeEntry) -> bool {
     (&saved.name, &saved.snapshots, &saved.branches, saved.parent)
         == (&observed.name, &observed.snapshots, &observed.branches, observed.parent)
-        && (&saved.locked_gateways, &saved.pool, saved.limits)
-            == (&observed.locked_gateways, &observed.pool, observed.limits)
+        && (&saved.pool, saved.limits) == (&observed.pool, observed.limits)
+        && (&saved.attachments, &saved.permitted_gateways)
+            == (&observed.attachments, &observed.permitted_gateways)
+        && iter_locked_names(saved).eq(iter_locked_names(observed))
         && saved.is_multi_attach == observed.is_multi_attach
         && saved.is_incomplete == observed.is_incomplete
         && saved.size_bytes >= observed.size_bytes
         && saved.head_layer_id >= observed.head_layer_id
+}
+
+fn iter_locked_names(volume: &VolumeEntry) -> impl Iterator<Item = &String> {
+    let claims = volume.claims.iter().filter(|claim| claim.state == ClaimState::Locked);
+    claims.map(|claim| &claim.owner.name)
 }
 
 fn preserves_membership(observed: &NodeEntry, saved: &NodeEntry) -> bool {

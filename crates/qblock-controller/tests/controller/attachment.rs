@@ -79,6 +79,7 @@ async fn refuses_attach_and_deletion_while_holder_has_volume_open() {
         let deletion = cluster.change_volume("disk", VolumeCommand::Delete { is_forced: false });
 
         assert_eq!(decline_during(&holder, other.attach_volume(volume_id)).await, Err(expected));
+        other.report_claim(volume_id, ClaimStatus::Ended).await.unwrap();
         let client_names = vec!["gateway-0".into()];
         let expected = ControlError::VolumeOpen { name: "disk".into(), client_names };
         assert_eq!(decline_during(&holder, deletion).await, Err(expected));

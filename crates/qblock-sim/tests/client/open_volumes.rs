@@ -6,13 +6,13 @@ use std::time::Duration;
 use futures::future::{join, join3};
 use qblock_client::admin::AdminError;
 use qblock_client::{ErrorKind, Volume, VolumeError};
-use qblock_protocol::Role;
 use qblock_protocol::message::block::ListStripes;
 use qblock_protocol::message::control::{
-    AdminCommand, ControlError, PollSession, ProcessReport, ReportOpenVolumes, ReportProcess,
+    AdminCommand, ControlError, PollSession, ProcessReport, ReportClaims, ReportProcess,
     VolumeCommand,
 };
 use qblock_protocol::message::session::AnnounceOpenVolumes;
+use qblock_protocol::{AccessRefusal, ClaimState, Role};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::sleep;
 
@@ -170,6 +170,10 @@ async fn assert_write_refused(cluster: &Cluster, gateway_name: &str) {
     assert_eq!(error.get_kind(), Some(ErrorKind::NotPermitted), "error={error:?}");
 }
 
+fn find_claim_state(cluster: &Cluster, gateway_name: &str) -> Option<ClaimState> {
+    cluster.borrow_state().find_gateway_claim(gateway_name, "disk", None).map(|claim| claim.state)
+}
+
 fn create_transfer(gateway_name: &str) -> VolumeCommand {
     VolumeCommand::Transfer { gateway_name: gateway_name.into(), source_name: None }
 }
@@ -183,7 +187,7 @@ async fn open_destination(cluster: &Cluster) -> Volume {
 }
 
 #[test]
-fn completes_transfer_unless_both_source_and_destination_have_failed() {
+fn completes_transfer_and_refuses_its_source_after_failure_of_either() {
     for (has_destination_failed, has_source_failed, is_source_fenced) in [
         (false, true, false),
         (false, true, true),
@@ -205,9 +209,15 @@ fn completes_transfer_unless_both_source_and_destination_have_failed() {
             }
             cluster.network().remove_faults();
 
+            destination.attach().await.unwrap();
+
             let expected =
-                (has_destination_failed && has_source_failed).then_some(ErrorKind::NotPermitted);
-            assert_eq!(destination.attach().await.err().map(|error| error.kind()), expected);
+                if has_source_failed { ClaimState::Displaced } else { ClaimState::Standby };
+            assert_eq!(find_claim_state(cluster, "gateway-0"), Some(expected));
+            if has_source_failed {
+                cluster.start_process("gateway-0");
+            }
+            assert_write_refused(cluster, "gateway-0").await;
         });
     }
 }
@@ -372,7 +382,7 @@ fn refuses_other_gateway_while_fenced_writer_has_volume_open() {
 }
 
 #[test]
-fn locks_displaced_gateway_at_unforced_revert_unless_it_has_closed_volume() {
+fn refuses_displaced_gateway_after_unforced_revert_unless_it_has_closed_volume() {
     for is_closed in [false, true] {
         run_with_writer(false, async |cluster| {
             cluster.pause_process("gateway-0");
@@ -381,15 +391,18 @@ fn locks_displaced_gateway_at_unforced_revert_unless_it_has_closed_volume() {
             if is_closed {
                 cluster.resume_process("gateway-0");
                 sleep(Duration::from_secs(3)).await;
-                assert_open_on(cluster, "gateway-0").await;
+                assert_write_refused(cluster, "gateway-0").await;
                 cluster.close_volume("gateway-0", "disk").await.unwrap();
+                sleep(Duration::from_secs(1)).await;
             }
 
             cluster.administer_volume("disk", create_revert(false)).await.unwrap();
 
-            let volume = cluster.borrow_state().find_volume("disk").unwrap().clone();
-            assert_eq!(volume.locked_gateways.contains("gateway-0"), !is_closed);
-            assert_eq!(volume.displaced_sessions.is_empty(), is_closed);
+            restart_gateway(cluster, "gateway-0");
+            match is_closed {
+                true => drop(cluster.write("gateway-0", "disk", 0..1).await.unwrap()),
+                false => assert_write_refused(cluster, "gateway-0").await,
+            }
         });
     }
 }
@@ -450,8 +463,10 @@ fn refuses_transfer_to_locked_gateway() {
 
         let result = cluster.administer_volume("disk", create_transfer("gateway-0")).await;
 
-        let is_locked =
-            matches!(result, Err(AdminError::Refused(ControlError::VolumeLocked { .. })));
+        let is_locked = matches!(
+            result,
+            Err(AdminError::Refused(ControlError::AccessRefused(AccessRefusal::StaleClaim { .. })))
+        );
         assert!(is_locked, "result={result:?}");
     });
 }
@@ -570,7 +585,7 @@ fn repeats_lookup_of_open_whose_report_follows_rename_or_revert() {
             sleep(Duration::from_secs(5)).await;
             let rule = cluster
                 .network()
-                .add_rule(RuleAction::Hold, |message| message.is_request::<ReportOpenVolumes>());
+                .add_rule(RuleAction::Hold, |message| message.is_request::<ReportClaims>());
             let change_volume = async {
                 sleep(Duration::from_millis(100)).await;
                 let rename = VolumeCommand::Rename { new_name: "new".into() };
