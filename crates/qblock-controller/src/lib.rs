@@ -18,6 +18,7 @@ mod recovery;
 mod replacement_budget;
 mod service;
 mod validation;
+mod witness_lists;
 
 pub use config::ServiceConfig;
 pub use encoding::DecodeError;

@@ -219,10 +219,15 @@ impl<T> Votes<T> {
             Some(_)
                 if matches!(
                     self.last_error,
-                    Some(CallError::Refused(
-                        VoteError::FloorOutOfSpace | VoteError::Unconfirmed { .. }
-                    ))
+                    Some(CallError::Refused(VoteError::FloorOutOfSpace))
                 ) => {}
+            // This refusal names the silent member too, and what the operator can do.
+            Some((_, Err(error)))
+                if !matches!(error, CallError::Refused(VoteError::FloorOutOfSpace))
+                    && matches!(
+                        self.last_error,
+                        Some(CallError::Refused(VoteError::Unconfirmed { .. }))
+                    ) => {}
             Some((_, Err(error))) => self.last_error = Some(error),
             None if self.count_requests() == 0 => {}
             None => {

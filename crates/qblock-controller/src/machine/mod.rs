@@ -24,6 +24,7 @@ mod restore;
 mod results;
 mod settings;
 mod snapshot;
+mod witness_lists;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -98,6 +99,7 @@ impl StateMachine {
                 self.describe_node(witness, description)?;
             }
             Command::SetLiveness(changes) => self.set_liveness(changes),
+            Command::SetWitnessLists(lists) => self.set_witness_lists(lists),
             Command::RecordBoots(boot_ids) => {
                 self.boot_ids.extend(boot_ids);
             }

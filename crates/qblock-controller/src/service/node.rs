@@ -4,7 +4,7 @@ use qblock_protocol::message::control::{
     ControlError, Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, NodeDescription, RegisterNode,
     RegisterNodeReply,
 };
-use qblock_protocol::{HistorySummary, Liveness, Revision, StateUpdate};
+use qblock_protocol::{HistorySummary, Liveness, Revision, StateUpdate, guard};
 use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, timeout_at};
 
@@ -89,7 +89,7 @@ impl Leader {
         {
             self.replica.tick_requested.notify_one();
         }
-        let needs_map = report.needs_map;
+        let (needs_map, is_confirmed) = (report.needs_map, report.is_confirmed);
         self.nodes.borrow_mut().record_report(witness.member.node_id, report);
         let (node_id, boot_id) = (witness.member.node_id, witness.position.boot_id);
         self.nodes.borrow_mut().processes.record_heartbeat(node_id, connection, boot_id);
@@ -109,6 +109,10 @@ impl Leader {
             self.commit(Command::DescribeNode { witness, description }).await?;
         }
         self.wait_until(|| self.borrow_machine().are_groups_placed()).await;
+        if !is_confirmed && guard!("R9.leader-checks-its-majority") {
+            // A deposed leader's witness list can be older than the node's votes (R9).
+            self.confirm_state().await?;
+        }
         // A node that gets no update asks again with its next heartbeat.
         let prepare_update = async {
             if needs_map && self.borrow_machine().are_groups_placed() {

@@ -1,9 +1,12 @@
 //! The leader's periodic work. An idle cluster commits nothing.
 
+use qblock_protocol::{NodeEntry, NodeId, REPLICA_COUNT};
+
 use super::HandlerResult;
 use super::leader::Leader;
 use crate::machine::Command;
 use crate::placement::Topology;
+use crate::witness_lists::plan_witness_lists;
 
 impl Leader {
     pub async fn run_tick(&self) -> HandlerResult<()> {
@@ -19,6 +22,7 @@ impl Leader {
             Self::plan_entry_publication,
             Self::plan_placement,
             Self::plan_liveness,
+            Self::plan_witness_lists,
             Self::plan_volume_adoption,
             Self::plan_hold_countdown,
             Self::plan_distributed_revision,
@@ -31,8 +35,12 @@ impl Leader {
             Self::plan_claim_expiry,
         ] {
             if let Some(command) = plan_command(self) {
-                if matches!(command, Command::PlaceGroups(_)) {
+                if let Command::PlaceGroups(replica_sets) = &command {
                     self.check_for_earlier_map().await?;
+                    // The nodes then have their witnesses before their first vote.
+                    if let Some(lists) = self.plan_witnesses_for(replica_sets.iter().copied()) {
+                        self.commit(lists).await?;
+                    }
                 }
                 self.commit(command).await?;
             }
@@ -98,5 +106,26 @@ impl Leader {
             .filter(|&(node_id, boot_id)| machine.get_boot_id(node_id) != Some(boot_id))
             .collect();
         (!boot_ids.is_empty()).then_some(Command::RecordBoots(boot_ids))
+    }
+
+    fn plan_witness_lists(&self) -> Option<Command> {
+        let machine = self.borrow_machine();
+        let groups = machine.cluster().iter_groups();
+        let replica_sets = groups.map(|(_, group)| group.members.map(|member| member.node_id));
+        machine.are_groups_placed().then(|| self.plan_witnesses_for(replica_sets))?
+    }
+
+    fn plan_witnesses_for(
+        &self,
+        replica_sets: impl Iterator<Item = [NodeId; REPLICA_COUNT]>,
+    ) -> Option<Command> {
+        // A node that has failed together with a witness is not yet down when that one is.
+        let max_silence = self.replica.config.node_timeout / 2;
+        let can_report = |node: &NodeEntry| {
+            self.nodes.borrow().get_report(node.node_id).is_some_and(|report| report.is_confirmed)
+                && self.measure_node_silence(node.node_id) < max_silence
+        };
+        let lists = plan_witness_lists(self.borrow_machine().cluster(), replica_sets, can_report);
+        (!lists.is_empty()).then_some(Command::SetWitnessLists(lists))
     }
 }
