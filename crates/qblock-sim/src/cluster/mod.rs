@@ -130,10 +130,14 @@ impl Cluster {
     fn add_observers(self: &Rc<Self>) {
         let (groups, recorder, mut revision) =
             (self.groups.clone(), self.recorder.clone(), Revision::ZERO);
+        let serves_nbd = self.options.serves_nbd;
         self.controller_log.add_state_observer(move |state| {
             let update = state.create_update(std::mem::replace(&mut revision, state.revision()));
             groups.borrow_mut().observe_update(&update);
-            recorder.borrow_mut().observe_update(&update);
+            // NBD guests have their own history, in which snapshot names are reused.
+            if !serves_nbd {
+                recorder.borrow_mut().observe_update(&update);
+            }
         });
         let (cluster, mut certificates) = (self.clone(), CertificateLog::default());
         self.network.add_observer(move |message| {

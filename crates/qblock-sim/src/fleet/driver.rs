@@ -10,7 +10,7 @@ use qblock_nbd::ListenerKind;
 use qblock_protocol::message::control::{PollSession, VolumeCommand};
 use qblock_protocol::{ClaimState, ClusterState, Revision};
 use tokio::task::spawn_local;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::faults::RECOVERY_DURATION;
 use super::operator::IMAGE_COUNT;
@@ -425,11 +425,18 @@ impl Driver {
             return None;
         }
         self.run_operator(async move |driver| {
+            let start_time = Instant::now();
             let result =
                 driver.fleet.transfer_volume(Some(guest.gateway_index()), destination_index).await;
             if let Err(error @ AdminError::Refused(_)) = &result {
                 assert!(
-                    !driver.fleet.is_rightful(&guest),
+                    !driver.fleet.is_rightful(&guest)
+                        || driver
+                            .fleet
+                            .0
+                            .faults
+                            .borrow()
+                            .has_recent_fault(destination_index, start_time),
                     "W6: the transfer of a valid ID failed: {error}"
                 );
             }

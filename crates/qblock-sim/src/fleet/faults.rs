@@ -7,7 +7,7 @@ use qblock_protocol::BlockKey;
 use tokio::time::Instant;
 
 use super::guest::to_block_index;
-use super::{Fleet, GATEWAY_COUNT, format_gateway_name};
+use super::{BLOCK_COUNT, Fleet, GATEWAY_COUNT, format_gateway_name};
 use crate::{Message, RuleAction, RuleId};
 
 /// Time after a fault's end until its gateway has surely noticed its failed calls and reconnected.
@@ -204,13 +204,19 @@ impl Fleet {
         self.record_fault(FaultKind::ControllerPartition(rule_id), Some(gateway_index));
     }
 
-    /// Cuts the gateway off from a majority of the group that has `block`.
+    /// Cuts the gateway off from a majority of the group that has `block`, and if possible of no other.
     pub fn block_group(&self, gateway_index: usize, block: usize, action: RuleAction) {
         let Some(entry) = self.find_entry() else { return };
-        let (cluster, block_index) = (&self.0.cluster, to_block_index(block));
-        let key =
-            BlockKey { volume_id: entry.volume_id, block_index, layer_id: entry.head_layer_id };
-        let [first, second, _] = cluster.list_member_names(cluster.compute_group_id(key));
+        let list_members = |block| {
+            let (cluster, block_index) = (&self.0.cluster, to_block_index(block));
+            let key =
+                BlockKey { volume_id: entry.volume_id, block_index, layer_id: entry.head_layer_id };
+            cluster.list_member_names(cluster.compute_group_id(key))
+        };
+        let (mut names, other_names) =
+            (list_members(block), list_members((block + 1) % BLOCK_COUNT));
+        names.sort_by_key(|name| other_names.contains(name));
+        let [first, second, _] = names;
         let rule_id = self
             .add_gateway_rule(gateway_index, action, move |name| name == first || name == second);
         self.record_fault(FaultKind::MessageLoss(rule_id), Some(gateway_index));

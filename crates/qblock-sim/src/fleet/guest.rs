@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -169,14 +170,13 @@ impl Guest {
         self.0.connection_count.get()
     }
 
-    fn spawn_request<T: 'static, F>(
+    fn spawn_request<T: Debug + 'static, F>(
         &self,
         description: String,
         request: F,
     ) -> impl Future<Output = Result<T, GuestError>> + use<T, F>
     where
         F: AsyncFnOnce(&Self) -> Result<T, GuestError> + 'static,
-        T: std::fmt::Debug,
     {
         let guest = self.clone();
         self.0.request_count.update(|count| count + 1);

@@ -28,7 +28,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 pub use qblock_nbd::ListenerKind;
-use qblock_protocol::{ClaimState, VolumeEntry};
+use qblock_protocol::{Claim, ClaimState, Revision, VolumeEntry};
 use tokio::time::Instant;
 
 pub(crate) use self::connection::GatewayStream;
@@ -146,6 +146,15 @@ impl Fleet {
         cluster
             .network()
             .add_observer(move |message| for_messages.borrow_mut().observe_message(message));
+        let mut revision = Revision::ZERO;
+        cluster.controller_log().add_state_observer(move |state| {
+            let entry = state.find_volume(VOLUME_NAME);
+            if let Some(entry) =
+                entry.filter(|it| std::mem::replace(&mut revision, it.revision) != it.revision)
+            {
+                tracing::info!("{}", describe_entry(entry));
+            }
+        });
         Self(Rc::new(Shared {
             cluster,
             options,
@@ -205,14 +214,19 @@ impl Fleet {
         boot_guest(guest).await
     }
 
-    /// Starts QEMU as [`FleetOptions::naming`] prescribes for a first use or a failover.
-    pub async fn start_guest(&self, gateway_index: usize) -> Result<Guest, GuestError> {
-        let export_name = match self.naming() {
+    /// Returns the export name that [`FleetOptions::naming`] prescribes for a first use or a failover.
+    pub async fn issue_export_name(&self, gateway_index: usize) -> String {
+        match self.naming() {
             Naming::Id => {
                 self.attach_volume(gateway_index, true).await.expect("`attach --force` succeeds")
             }
             Naming::BareName => VOLUME_NAME.into(),
-        };
+        }
+    }
+
+    /// Starts QEMU with a new export name. If that has an ID, the guest must never be refused.
+    pub async fn start_guest(&self, gateway_index: usize) -> Result<Guest, GuestError> {
+        let export_name = self.issue_export_name(gateway_index).await;
         let guest = self.create_client(gateway_index, &export_name, ClientKind::Qemu);
         self.declare_rightful(&guest);
         boot_guest(guest).await
@@ -310,6 +324,25 @@ impl Fleet {
         let outcome = outcome.split(['(', ' ']).next().unwrap_or_default();
         self.0.cluster.increment_counter(&format!("guests.{request}.{outcome}"));
     }
+}
+
+fn describe_entry(entry: &VolumeEntry) -> String {
+    let VolumeEntry { revision, volume_id, attach_epoch, holder, attachments, transfer, .. } =
+        entry;
+    let claims =
+        entry.claims.iter().map(|Claim { owner, state, revision, snapshot_name, .. }| {
+            format!(
+                "{}{}={state}/{revision}",
+                owner.name,
+                snapshot_name.as_ref().map_or("", |_| "@")
+            )
+        });
+    format!(
+        "revision={revision} volume_id={volume_id} attach_epoch={attach_epoch} holder={:?} claims={:?} \
+         attachments={attachments:?} transfer={transfer:?}",
+        holder.as_ref().map(|holder| &holder.name),
+        Vec::from_iter(claims)
+    )
 }
 
 async fn boot_guest(guest: Guest) -> Result<Guest, GuestError> {

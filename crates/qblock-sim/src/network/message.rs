@@ -84,7 +84,7 @@ impl fmt::Display for Message {
                 ListStripes, ReadCopy, CacheCopy, ReadThrough, ReadCommitted;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat,
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
-                PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder,
+                ReportClaims, ReportConnections, AttachWriter, PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder,
                 ReportOpenVolumes;
             position: StorePositions, ReportPosition;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
