@@ -119,6 +119,7 @@ impl VolumeError {
             | Self::Refused(
                 ControlError::VolumeNotFound { .. }
                 | ControlError::VolumeDeleted { .. }
+                | ControlError::BeingDeleted { .. }
                 | ControlError::VolumeIncomplete { .. }
                 | ControlError::SnapshotNotFound { .. },
             ) => ErrorKind::NotFound,

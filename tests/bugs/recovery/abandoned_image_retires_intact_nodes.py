@@ -2,8 +2,8 @@
 """The whole cluster returns to a backup, as docs/recover.md describes, and is used again. Later, one member's disk
 is restored from its most recent image, which is from the abandoned period.
 
-Expected (C7, B3; recover.md: a disk that is "restored from an image" has no effect on I/O): the volume keeps its content.
-With --control, that node returns to the first backup.
+Expected (R23): the volume keeps its content.
+With --control, that node returns to the first backup, which also has the earlier history.
 """
 
 import signal
@@ -40,11 +40,8 @@ def run_test():
             write_volume(cluster, 1)
         cluster.kill_processes(*NAMES, signal_number=signal.SIGTERM)
         cluster.save_image("node-1", "second")
-        for name in NAMES:
-            cluster.restore_image(name, "first")
-            for path in (cluster.directory / name).glob("**/witness*"):
-                path.unlink()
-        cluster.start_processes(*NAMES)
+        cluster.restore_cluster(NAMES, "first")
+        cluster.run_command("volume", "unlock", "--all")
         write_volume(cluster, 2)
         # Ordinary use takes the revision beyond that of the abandoned period.
         for index in range(40):

@@ -53,16 +53,7 @@ def run_test():
                 break
             time.sleep(2)
         else:
-            print_progress(
-                "with --force:", cluster.run_command("controller", "rebuild", "--yes", "--force", check=False).summary
-            )
-            time.sleep(4)
-            print_progress(f"{empty_node}:", (cluster.directory / empty_node / "log").read_text().splitlines()[-1])
-            cluster.erase_disks(empty_node)
-            cluster.start_processes(empty_node)
-            time.sleep(3)
-            lost_group_count = len(cluster.query_json("group", "rebuild")["groups"])
-            return f"one node lost its disk, but `controller rebuild` finds no majority; lost_group_count={lost_group_count} after --force"
+            return f"one node lost its disk, but `controller rebuild` fails: {rebuild.summary}"
         if not wait_until(lambda: cluster.get_status()["health"] == "ok", 40):
             return f"the cluster does not recover after the rebuild: {cluster.get_status()['reasons']}"
         if set(read_generations(cluster.open_volume("quickstart"), MIB_COUNT)) != {1}:

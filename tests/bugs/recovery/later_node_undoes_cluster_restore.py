@@ -25,16 +25,13 @@ def run_test():
             raise HarnessError("node-3 has not registered")
         # No command shows when node-3 has stored the catalog.
         time.sleep(2)
-        cluster.kill_processes("node-3", *NAMES)
-        for name in NAMES:
-            cluster.restore_image(name, "image")
-            for path in (cluster.directory / name).glob("**/witness*"):
-                path.unlink()
+        cluster.kill_processes("node-3")
+        cluster.restore_cluster(NAMES, "image")
         if IS_CONTROL:
             cluster.erase_disks("node-3")
-        cluster.start_processes(*NAMES, "node-3")
+        cluster.start_processes("node-3")
         if wait_until(lambda: "controller rebuild" in str(cluster.get_status()["reasons"]), 15):
-            cluster.run_command("controller", "rebuild", "--yes", check=False)
+            return "the later node has stopped the controllers"
         return None if cluster.query_json("volume", "list") else "the restored volume is deleted again"
 
 

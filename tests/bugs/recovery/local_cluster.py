@@ -137,6 +137,13 @@ class LocalCluster:
         stop_processes(list(filter(None, map(self.get_pid, names))), signal_number, timeout_seconds=20)
         time.sleep(0.2)
 
+    def reboot_machines(self, *names):
+        """Kill the nodes or controllers `names`, and erase what their machines keep in memory."""
+        self.kill_processes(*names)
+        for name in names:
+            for path in (self.directory / name / "runtime").glob("*"):
+                path.unlink()
+
     def start_processes(self, *names):
         for name in names:
             self.run_command("cluster", "start-process", name)
@@ -159,6 +166,22 @@ class LocalCluster:
         subprocess.run(
             ["cp", "-a", "--sparse=always", self.directory / name / label, self.directory / name / "data"], check=True
         )
+
+    def restore_machine(self, name, label):
+        """Like `restore_image`, and also erase the evidence of it outside the data directory."""
+        self.restore_image(name, label)
+        self.reboot_machines(name)
+        (self.directory / name / "witness").unlink(missing_ok=True)
+
+    def restore_cluster(self, names, label):
+        """Run steps 1 to 6 of "Restore of the whole cluster" in docs/recover.md on the processes `names`."""
+        self.kill_processes(*names)
+        stored_names = [name for name in names if not name.startswith("gateway")]
+        for name in stored_names:
+            self.restore_image(name, label)
+        self.run_command("cluster", "restore", "--new-history", *(self.directory / name for name in stored_names))
+        self.start_processes(*names)
+        self.run_command("controller", "rebuild", "--yes")
 
     def restart_controllers_empty(self):
         """Run steps 1 to 3 of "Loss of all controllers" in docs/recover.md."""

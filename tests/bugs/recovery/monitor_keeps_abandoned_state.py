@@ -35,11 +35,7 @@ def run_test():
         if not wait_until(lambda: get_volume_count() == 21, 60):
             raise HarnessError("the metrics lack the new volumes")
         cluster.kill_processes(*names, signal_number=signal.SIGTERM)
-        for name in names:
-            cluster.restore_image(name, "image")
-            for path in (cluster.directory / name).glob("**/witness*"):
-                path.unlink()
-        cluster.start_processes(*names)
+        cluster.restore_cluster(names, "image")
         cluster.wait_until_healthy()
         if not wait_until(lambda: get_volume_count() == 1, 30):
             return f"the metrics have volume_count={get_volume_count()}, but the restored cluster has 1"

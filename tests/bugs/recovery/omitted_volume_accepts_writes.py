@@ -1,27 +1,32 @@
 #!/usr/bin/env python3
-"""A volume is created and written while node-0 is down. `controller rebuild --force` reads only node-0 and omits
-that volume. The other nodes then return.
+"""A volume is created and written while node-0 is down. The controllers are lost, and only node-0 runs.
 
-Expected (B1, B4): the volume is listed again with the earlier write, and a later write is refused or stays readable.
-With --control, they return before the rebuild. With --clone, it is the clone of a snapshot that node-0 has missed too.
+Expected (R22): `controller rebuild` refuses until the other nodes have returned, and then lists the volume with its data.
+With --abandon, the operator gives them up: the volume is gone for good, and no later write to it is acknowledged.
+With --clone, it is the clone of a snapshot that node-0 has missed too.
 """
 
 import signal
 import sys
 
 import nbd
-from local_cluster import IS_CONTROL, HarnessError, LocalCluster, run_scenario, wait_until
+from local_cluster import HarnessError, LocalCluster, run_scenario, wait_until
 
-IS_CLONE = "--clone" in sys.argv
-RETURNING_NODES = ["node-1", "node-2"]
+ABSENT_NODES = ["node-1", "node-2"]
 
 
-def is_exported(cluster):
+def check_abandoned_volume(cluster, handle):
+    cluster.run_command("controller", "rebuild", "--abandon", *ABSENT_NODES, "--yes")
+    for name in ABSENT_NODES:
+        cluster.run_command("cluster", "start-process", name, check=False)
+    if not wait_until(lambda: not any(map(cluster.get_pid, ABSENT_NODES)), 60):
+        return "an abandoned node keeps running"
     try:
-        cluster.open_volume("new").shutdown()
+        handle.pwrite(b"y" * 4096, 0)
     except nbd.Error:
-        return False
-    return True
+        names = [volume["name"] for volume in cluster.query_json("volume", "list")]
+        return None if names == ["quickstart"] else f"{names=}"
+    return "a write to a volume that is not listed was acknowledged"
 
 
 def run_test():
@@ -31,34 +36,31 @@ def run_test():
         if not wait_until(lambda: cluster.get_node("node-0")["required_bytes"], 60):
             raise HarnessError("node-0 has not stored the first volume's block")
         cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
-        if IS_CLONE:
+        if "--clone" in sys.argv:
             cluster.run_command("snapshot", "create", "quickstart@golden")
             cluster.run_command("volume", "clone", "quickstart@golden", "new")
         else:
             cluster.run_command("volume", "create", "new", "--size", "8M")
         handle = cluster.open_volume("new")
         handle.pwrite(b"x" * 8192, 0)
-        cluster.kill_processes(*RETURNING_NODES)
+        cluster.kill_processes(*ABSENT_NODES)
         cluster.restart_controllers_empty()
-        cluster.start_processes("node-0", *(RETURNING_NODES if IS_CONTROL else []))
-        cluster.run_command("controller", "rebuild", "--yes", "--force")
-        if not IS_CONTROL:
-            cluster.start_processes(*RETURNING_NODES)
+        cluster.start_processes("node-0")
+        result = cluster.run_command("controller", "rebuild", "--yes", check=False)
+        if not result.returncode or "--abandon" not in result.stderr:
+            return f"the rebuild does not ask for the absent nodes: {result.summary}"
+        if "--abandon" in sys.argv:
+            return check_abandoned_volume(cluster, handle)
+        cluster.start_processes(*ABSENT_NODES)
+        cluster.run_command("controller", "rebuild", "--yes")
         cluster.wait_until_healthy()
-        if not wait_until(lambda: len(cluster.query_json("volume", "list")) == 2, 10 if IS_CLONE else 60):
+        if len(cluster.query_json("volume", "list")) != 2:
             return "a write that was acknowledged before the rebuild is unreadable: the volume is not listed"
-        allowed_values = [b"yx"]
-        try:
-            handle.pwrite(b"y" * 4096, 0)
-        except nbd.Error as error:
-            print(f"the write failed: {error}")
-            allowed_values = [b"xx", b"yx"] if error.errno == "EIO" else [b"xx"]
+        handle.pwrite(b"y" * 4096, 0)
         cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
         cluster.start_processes("gateway-0")
-        if not wait_until(lambda: is_exported(cluster), 60):
-            return "the listed volume is not exported"
         value = cluster.open_volume("new").pread(2, 4095)
-        return None if value in allowed_values else f"{value=}, {allowed_values=}"
+        return None if value == b"yx" else f"{value=}"
 
 
 run_scenario(run_test)

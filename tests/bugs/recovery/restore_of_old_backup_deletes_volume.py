@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The whole cluster returns to an image, as docs/recover.md describes, and a volume is created and written. The
+"""The whole cluster returns to an image without `cluster restore`, and a volume is created and written. The
 controllers are then lost, and restored from a `controller backup` that was saved before the return to the image.
 
 Expected (O16, B1): `restore` takes only what is newer in the backup, so the volume keeps its data.
@@ -45,8 +45,7 @@ def run_test():
 
         cluster.kill_processes(*NODES, *CONTROLLERS, signal_number=signal.SIGTERM)
         for name in NODES + CONTROLLERS:
-            cluster.restore_image(name, "image")
-            (cluster.directory / name / "witness").unlink(missing_ok=True)
+            cluster.restore_machine(name, "image")
         cluster.start_processes(*CONTROLLERS, *NODES, "gateway-0")
         if "--higher-revision" not in sys.argv:
             raise_revision(cluster)

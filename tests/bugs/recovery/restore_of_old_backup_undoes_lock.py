@@ -13,6 +13,11 @@ from local_cluster import CONTROLLERS, IS_CONTROL, LocalCluster, print_progress,
 NODES = ["node-0", "node-1", "node-2"]
 
 
+def list_locked_gateways(cluster):
+    claims = cluster.query_json("volume", "info", "quickstart")["claims"]
+    return [claim["client"] for claim in claims if claim["state"] == "locked"]
+
+
 def run_test():
     with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16) as cluster:
         cluster.kill_processes("gateway-0", "monitor-0", signal_number=signal.SIGTERM)
@@ -29,14 +34,13 @@ def run_test():
 
         cluster.kill_processes(*NODES, *CONTROLLERS, signal_number=signal.SIGTERM)
         for name in NODES + CONTROLLERS:
-            cluster.restore_image(name, "image")
-            (cluster.directory / name / "witness").unlink(missing_ok=True)
+            cluster.restore_machine(name, "image")
         cluster.start_processes(*CONTROLLERS, *NODES, "gateway-0")
         handle = cluster.open_volume("quickstart")
         write_generation(handle, 1, 1)
         cluster.run_command("volume", "detach", "quickstart", "--force")
         cluster.kill_processes("gateway-0")
-        assert cluster.query_json("volume", "info", "quickstart")["locked_gateways"] == ["gateway-0"]
+        assert list_locked_gateways(cluster) == ["gateway-0"]
 
         cluster.restart_controllers_empty()
         arguments = ["rebuild"] if IS_CONTROL else ["restore", path]
@@ -45,7 +49,7 @@ def run_test():
         if result.returncode:
             cluster.run_command("controller", "rebuild", "--yes")
         cluster.start_processes("gateway-0")
-        locked_gateways = cluster.query_json("volume", "info", "quickstart")["locked_gateways"]
+        locked_gateways = list_locked_gateways(cluster)
         handle = cluster.open_volume("quickstart")
         try:
             write_generation(handle, 2, 1)

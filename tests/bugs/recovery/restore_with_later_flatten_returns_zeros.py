@@ -28,8 +28,7 @@ def run_test():
         cluster.run_command("controller", "backup", path)
         cluster.kill_processes(*CONTROLLERS, *NODES)
         for name in NODES:
-            cluster.restore_image(name, "image")
-            (cluster.directory / name / "witness").unlink(missing_ok=True)
+            cluster.restore_machine(name, "image")
         cluster.kill_processes("monitor-0")
         cluster.restart_controllers_empty()
         cluster.start_processes(*NODES)

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""All nodes return to one consistent backup, with their witness files deleted, as in docs/recover.md. The controllers
+"""All nodes return to one consistent backup, of their whole machines, without `cluster restore`. The controllers
 are empty, and their latest backup was saved after later drains.
 
 Expected (O16): `controller restore` refuses, or keeps the data as `controller rebuild` does (--control).
@@ -43,8 +43,7 @@ def run_test():
         cluster.run_command("controller", "backup", path)
         cluster.kill_processes(*CONTROLLERS, *NODES)
         for name in NODES:
-            cluster.restore_image(name, "image")
-            (cluster.directory / name / "witness").unlink(missing_ok=True)
+            cluster.restore_machine(name, "image")
         cluster.restart_controllers_empty()
         cluster.start_processes(*NODES)
         arguments = ["rebuild"] if IS_CONTROL else ["restore", path]

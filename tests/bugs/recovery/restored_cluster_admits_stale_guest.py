@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""The stopped cluster returns to a backup, and so issues a volume identifier again. An idle guest outlives the restore.
+"""The stopped cluster returns to a backup that lacks a volume, whose idle guest outlives the restore.
 
-Expected (B1, V7): the guest of the lost volume cannot write to a new volume of that name, and a new guest can.
+Expected (B1, V7): the guest of the lost volume cannot write to a new volume of that name, and a new guest can after the unlock.
 """
 
 import signal
@@ -20,8 +20,7 @@ def run_test():
         with open(cluster.directory / "gateway-1/config.toml", "a") as file:
             file.write(f'socket = "{socket_path}"\n')
 
-        def start_cluster():
-            cluster.start_processes(*NAMES)
+        def create_volume():
             cluster.wait_until_healthy()
             cluster.run_command("volume", "create", "desktop", "--size", "8MiB")
             assert wait_until(lambda: not subprocess.run(["nbdinfo", "--size", uri], capture_output=True).returncode, 60)
@@ -34,21 +33,20 @@ def run_test():
         cluster.kill_processes("monitor-0", *NAMES, signal_number=signal.SIGTERM)
         for name in NAMES:
             cluster.save_image(name, "image")
-        start_cluster()
+        cluster.start_processes(*NAMES)
+        create_volume()
         guest = connect_guest()
         write_generation(guest, 1, 1)
         cluster.kill_processes(*NAMES, signal_number=signal.SIGTERM)
-        for name in NAMES:
-            cluster.restore_image(name, "image")
-            for path in (cluster.directory / name).glob("**/witness*"):
-                path.unlink()
-        start_cluster()
+        cluster.restore_cluster(NAMES, "image")
+        create_volume()
         try:
             write_generation(connect_guest(), 2, 1)
         except nbd.Error as error:
             assert error.errno == "EPERM", error
         if set(read_generations(cluster.open_volume("desktop"), 1)) != {0}:
             return "the lost volume's guest has written to the new volume"
+        cluster.run_command("volume", "unlock", "--all")
         subprocess.run(["qemu-io", "-f", "raw", "-c", "write 0 4k", uri], capture_output=True, check=True)
     return None
 

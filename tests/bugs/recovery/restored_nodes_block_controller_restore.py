@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """All nodes' data directories return to one backup, their witness files stay, and the controllers are empty.
 
-Expected (docs/recover.md): every node detects the rollback, and "a rebuild makes the groups available".
+Expected: without `cluster restore` every node detects the rollback. Both rebuilds then make the restored data available,
+and `--abandon` removes no node, because all of them reply.
 With --control, the controllers keep their data.
 """
 
@@ -12,7 +13,6 @@ from local_cluster import (
     CONTROLLERS,
     IS_CONTROL,
     LocalCluster,
-    print_progress,
     read_generations,
     run_scenario,
     write_generation,
@@ -39,17 +39,11 @@ def run_test():
             cluster.erase_disks(*CONTROLLERS)
         cluster.start_processes(*CONTROLLERS, *NODES)
         time.sleep(6)
-        command = ["controller", "restore", backup_path, "--yes", "--force"]
+        command = ["controller", "restore", backup_path, "--abandon", *NODES, "--yes"]
         if not IS_CONTROL and (result := cluster.run_command(*command, check=False)).returncode:
-            print_progress(result.summary)
-            cluster.kill_processes(*NODES, signal_number=signal.SIGTERM)
-            for name in NODES:
-                (cluster.directory / name / "witness").unlink()
-            cluster.start_processes(*NODES)
-            time.sleep(3)
-            if (result := cluster.run_command(*command, check=False)).returncode:
-                return f"with all nodes running, also without witness files, the restore fails: {result.summary}"
+            return f"with all nodes running, the restore fails: {result.summary}"
         cluster.run_command("group", "rebuild", "--yes")
+        cluster.run_command("loss", "accept", "quickstart", "--yes")
         cluster.start_processes("gateway-0")
         generations = set(read_generations(cluster.open_volume("quickstart"), 4))
         return None if generations == {1} else f"generations={generations}"

@@ -31,7 +31,7 @@ def run_test():
         time.sleep(2)
         cluster.kill_processes("gateway-0", "monitor-0", *NODES, *CONTROLLERS)
         for name in CONTROLLERS:
-            cluster.restore_image(name, "image")
+            cluster.restore_machine(name, "image")
         for names in [NODES, CONTROLLERS] if IS_CONTROL else [CONTROLLERS, NODES]:
             cluster.start_processes(*names)
             time.sleep(7 if names == CONTROLLERS else 2)

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""All controllers restart while two members of one group are down. A guest then writes to a group that has a majority.
+"""All controllers restart, without a reboot, while two members of one group are down. A guest then writes to a group that has a majority.
 
 Expected (C6): the write succeeds. With --control, the controllers keep running.
 """

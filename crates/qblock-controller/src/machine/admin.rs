@@ -74,11 +74,7 @@ impl StateMachine {
             AdminCommand::CompleteVolume { volume_id, size_bytes } => {
                 self.complete_volume(volume_id, size_bytes)
             }
-            AdminCommand::AbortImport { volume_id } => {
-                let name = self.get_incomplete_volume(volume_id)?.name.clone();
-                let command = VolumeCommand::Delete { is_forced: false };
-                self.apply_volume_command(name, command, context)
-            }
+            AdminCommand::AbortImport { volume_id } => self.abort_import(volume_id, context),
             AdminCommand::Volume { name, command: VolumeCommand::Unlock } => {
                 self.unlock_name(name, &context.survey)
             }

@@ -3,11 +3,14 @@
 //! A rebuild of the controllers undoes a revision that it finds on no node. The first revision therefore
 //! frees nothing, and the second one follows only once every rebuild would find the first.
 
-use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{DeletionIntent, LayerId, Revision, Snapshot, VolumeEntry, guard};
+use qblock_protocol::message::control::{ControlError, VolumeCommand};
+use qblock_protocol::{
+    AttachEpoch, DeletionIntent, LayerId, Revision, Snapshot, VolumeEntry, VolumeId, guard,
+};
 
+use super::catalog::CommandContext;
 use super::released_names::format_snapshot_key;
-use super::{Output, StateMachine};
+use super::{CommandResult, Output, StateMachine};
 
 /// Name of the snapshot that keeps a reverted head. No other snapshot's name contains a space.
 const REVERTED_HEAD_NAME: &str = "reverted head";
@@ -26,6 +29,25 @@ impl StateMachine {
         let revision = self.state.get_next_revision();
         volume.deletion_intents.push(DeletionIntent { revision, snapshot_layer_id });
         self.publish_volume(volume)
+    }
+
+    /// A volume that was never attached has no block that a rebuild could bring back, so an import that
+    /// fails for lack of nodes leaves nothing behind.
+    pub(super) fn abort_import(
+        &mut self,
+        volume_id: VolumeId,
+        context: CommandContext,
+    ) -> CommandResult {
+        let name = self.get_incomplete_volume(volume_id)?.name.clone();
+        let output =
+            self.apply_volume_command(name, VolumeCommand::Delete { is_forced: false }, context)?;
+        if let Some(volume) = self.cluster().get_volume(volume_id)
+            && volume.is_deleting()
+            && volume.attach_epoch == AttachEpoch::ZERO
+        {
+            self.delete_volume(VolumeEntry::clone(volume));
+        }
+        Ok(output)
     }
 
     /// Turns the head into a snapshot with a deletion intent, so that the revert which the caller

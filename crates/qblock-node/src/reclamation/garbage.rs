@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::{BlockKey, StripeIndex, VolumeId};
+use qblock_protocol::{BlockKey, StripeIndex, VolumeId, guard};
 use qblock_store::{DropEvidence, Scope};
 
 use super::collector::{Collector, CollectorAction, SweepResult};
@@ -23,7 +23,14 @@ pub(crate) async fn run_garbage_collection(replica: Rc<Replica>) {
     };
     loop {
         replica.events.is_collecting.set(true);
-        let is_deleted = |volume_id| replica.cluster.state().is_volume_deleted(volume_id);
+        let is_deleted = |volume_id| {
+            let state = replica.cluster.state();
+            guard!(
+                "R11.absence-is-deletion",
+                state.is_volume_deleted(volume_id),
+                else state.get_volume(volume_id).is_none()
+            )
+        };
         let mut collector = Collector::new(replica.store.list_volume_ids(), is_deleted);
         while let Some(action) = collector.poll_action(find_unswept_count) {
             match action {

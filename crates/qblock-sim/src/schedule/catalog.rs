@@ -7,7 +7,7 @@ use futures::future::join3;
 use qblock_client::admin::AdminError;
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_protocol::{Parent, VolumeEntry};
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
 use super::{Driver, FaultKind};

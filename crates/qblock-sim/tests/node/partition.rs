@@ -155,8 +155,8 @@ fn reads_block_after_revert_that_only_gateway_knows() {
         cluster.network().add_rule(RuleAction::Drop, Message::is_reply::<Heartbeat>);
         // The fence that precedes the revert is delivered.
         cluster.network().add_rule(RuleAction::Drop, |message| {
-            let push = message.decode_request::<PushState>().filter(|_| message.is_from("admin-0"));
-            push.is_some_and(|push| !push.update.volumes[0].branches.is_empty())
+            let push = message.decode_request::<PushState>().filter(|_| !message.is_from(READER));
+            push.is_some_and(|push| push.update.volumes.iter().any(|it| !it.branches.is_empty()))
         });
         let command = VolumeCommand::Revert { snapshot_name: "base".into(), is_forced: false };
         let result = cluster.administer_volume(VOLUME, command).await;

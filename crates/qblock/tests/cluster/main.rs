@@ -8,6 +8,7 @@ mod availability;
 mod backup;
 mod bad_input;
 mod catalog;
+mod cluster_restore;
 mod controllers;
 mod dashboard;
 mod enrollment;

@@ -228,10 +228,8 @@ fn rebuilds_groups_after_power_loss_that_destroyed_two_nodes() {
         let lost_names = ["node-0", "node-1"];
 
         procedure.start_in_random_order(&lost_names);
-        for name in lost_names {
-            procedure.run_disturbed(&format!("node remove {name} --force"), "removed");
-            procedure.cluster.run("cluster add-node");
-        }
+        procedure.run_disturbed("node remove node-0 node-1 --force", "Removed");
+        lost_names.iter().for_each(|_| drop(procedure.cluster.run("cluster add-node")));
         procedure.run_disturbed("group rebuild --yes", "rebuilt");
 
         // Every block had three copies, so the third member has its latest version.
