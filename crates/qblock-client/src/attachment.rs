@@ -278,7 +278,9 @@ impl VolumeState {
                 Ok(false)
                 | Err(
                     VolumeError::ControllersUnavailable(_)
-                    | VolumeError::Refused(ControlError::StateLost { .. }),
+                    | VolumeError::Refused(
+                        ControlError::StateLost { .. } | ControlError::OtherHistory { .. },
+                    ),
                 ) => {
                     sleep(backoff.next_delay()).await;
                 }
@@ -311,6 +313,7 @@ impl VolumeState {
         let request = AttachWriter {
             volume_id: self.volume_id,
             holder: self.context.holder.clone(),
+            history_id: self.context.cluster.state().get_fixed_history_id(),
             expected_epoch: entry.attach_epoch,
             known_revision: entry.revision,
             keeps_epoch,

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::join5;
 use qblock_protocol::message::control::{
-    Connections, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, OpenTargets,
-    PollReply, PollSession, RenewSession, ReportConnections,
+    Connections, ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT,
+    OpenTargets, PollReply, PollSession, RenewSession, ReportConnections,
 };
 use qblock_protocol::{NodeMode, VolumeEntry, VolumeId, guard};
 use tokio::sync::Notify;
@@ -127,7 +127,7 @@ impl Session {
     }
 
     async fn poll_controllers(self: &Rc<Self>) {
-        let mut requests = Vec::new();
+        let (mut requests, mut is_foreign_logged) = (Vec::new(), false);
         loop {
             match self.send_poll(&requests).await {
                 Ok(reply) => {
@@ -155,6 +155,12 @@ impl Session {
                     self.expire_closed_volumes();
                 }
                 Err(error) => {
+                    let is_foreign =
+                        matches!(error, VolumeError::Refused(ControlError::OtherHistory { .. }));
+                    if is_foreign && !is_foreign_logged {
+                        is_foreign_logged = true;
+                        tracing::error!(%error, "the controllers refuse this session");
+                    }
                     tracing::debug!(%error, "session poll failed");
                     sleep(POLL_RETRY_DELAY).await;
                 }
@@ -166,6 +172,7 @@ impl Session {
         let ClientContext { cluster, holder, .. } = &*self.context;
         let request = PollSession {
             holder: holder.clone(),
+            history_id: cluster.state().get_fixed_history_id(),
             known_revision: cluster.state().revision(),
             known_request_ids: known_requests.iter().map(|request| request.request_id).collect(),
             confirmed_check_id: self.confirmed_check_id.get(),

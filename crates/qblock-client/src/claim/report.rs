@@ -73,6 +73,7 @@ impl ClientContext {
             report.sequence.update(|sequence| sequence + 1);
             let request = ReportClaims {
                 holder: self.holder.clone(),
+                history_id: self.cluster.state().get_fixed_history_id(),
                 sequence: report.sequence.get(),
                 changes,
             };

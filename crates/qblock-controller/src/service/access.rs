@@ -23,6 +23,7 @@ impl Leader {
         connection: &ServerConnection,
         report: ReportClaims,
     ) -> HandlerResult<SignedUpdate> {
+        self.check_client_history(&report.holder, report.history_id)?;
         self.authenticate_holder(connection, &report.holder)?;
         for change in &report.changes {
             validate_name("volume name", &change.volume_name)?;

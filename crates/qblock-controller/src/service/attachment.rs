@@ -24,6 +24,7 @@ impl Leader {
     ) -> HandlerResult<AttachReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
         let AttachWriter { volume_id, ref holder, expected_epoch, .. } = request;
+        self.check_client_history(holder, request.history_id)?;
         self.authenticate_holder(connection, holder)?;
         self.wait_for_revision_check().await?;
         let is_queued = (self.borrow_machine().get_volume(volume_id))

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::session::FetchState;
-use qblock_protocol::{HistorySummary, Revision, Role};
+use qblock_protocol::{HistoryId, HistorySummary, Holder, Revision, Role, guard};
 use qblock_rpc::{Connection, Network};
 use tokio::time::timeout;
 
@@ -49,6 +49,23 @@ impl Leader {
             self.commit(Command::CheckHistory { node_name: node_name.into(), history }).await?;
         }
         Ok(compare()?)
+    }
+
+    /// Refuses a client that has run through a restore of the whole cluster. Its claims, revisions and
+    /// epochs are those of the abandoned catalog (R23).
+    pub fn check_client_history(
+        &self,
+        holder: &Holder,
+        history_id: Option<HistoryId>,
+    ) -> Result<(), ControlError> {
+        let machine = self.borrow_machine();
+        machine.check_not_lost()?;
+        if guard!("R23.refuse-client-of-other-history")
+            && machine.cluster().is_other_history(history_id)
+        {
+            return Err(ControlError::OtherHistory { name: holder.name.clone() });
+        }
+        Ok(())
     }
 
     /// Fails if a node at a configured address has a map. Its heartbeat may arrive only after enough

@@ -180,8 +180,16 @@ impl Leader {
     pub async fn handle_poll_session(
         &self,
         connection: &ServerConnection,
-        PollSession { holder, known_revision, known_request_ids, confirmed_check_id }: PollSession,
+        request: PollSession,
     ) -> HandlerResult<PollReply> {
+        let PollSession {
+            holder,
+            history_id,
+            known_revision,
+            known_request_ids,
+            confirmed_check_id,
+        } = request;
+        self.check_client_history(&holder, history_id)?;
         self.authenticate_holder(connection, &holder)?;
         self.sessions.borrow_mut().record_confirmation(&holder, confirmed_check_id);
         self.sessions.borrow_mut().record_revision(&holder, known_revision);

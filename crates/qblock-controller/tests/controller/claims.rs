@@ -40,6 +40,7 @@ impl RunningSession {
             (running.session.clone(), running.connections.clone(), running.known_revision.clone());
         running._tasks.spawn_local(async move {
             let mut poll = PollSession {
+                history_id: None,
                 holder: session.holder.clone(),
                 known_revision: Revision::ZERO,
                 known_request_ids: Vec::new(),

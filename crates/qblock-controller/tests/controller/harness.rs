@@ -261,7 +261,7 @@ impl TestSession {
         };
         self.report_sequence.update(|sequence| sequence + 1);
         let (holder, sequence) = (self.holder.clone(), self.report_sequence.get());
-        let report = ReportClaims { holder, sequence, changes: vec![change] };
+        let report = ReportClaims { history_id: None, holder, sequence, changes: vec![change] };
         Ok(self.peer.call_leader(&report).await?.decode().volumes[0].clone())
     }
 
@@ -273,6 +273,7 @@ impl TestSession {
     /// Builds the request of a connection that has opened the bare name under `volume`.
     pub fn build_attach(&self, volume: &VolumeEntry) -> AttachWriter {
         AttachWriter {
+            history_id: None,
             volume_id: volume.volume_id,
             holder: self.holder.clone(),
             expected_epoch: volume.attach_epoch,
@@ -302,6 +303,7 @@ impl TestSession {
         answer: impl AsyncFnOnce(HolderRequest),
     ) -> T {
         let poll = PollSession {
+            history_id: None,
             holder: self.holder.clone(),
             known_revision: Revision::MAX,
             known_request_ids: Vec::new(),

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use qblock_controller::{RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers};
 use qblock_protocol::message::control::{
-    AdminCommand, BeginRebuild, ControlError, RestoreState, Setting,
+    AdminCommand, AttachWriter, BeginRebuild, ControlError, PollSession, ReportClaims,
+    RestoreState, Setting,
 };
 use qblock_protocol::message::session::LogPosition;
-use qblock_protocol::{Role, StateUpdate};
+use qblock_protocol::{HistoryId, Role, StateUpdate};
 use tokio::time::sleep;
 
 use crate::harness::{
@@ -127,6 +128,38 @@ async fn refuses_registration_with_other_group_count() {
         let error = peer.register_node(1, None, describe_node(3)).await.unwrap_err();
 
         assert!(error.to_string().contains("group_count=8"), "error={error}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_session_of_other_history() {
+    run_test(async {
+        let cluster = TestCluster::start(3, 4).await;
+        cluster.create_volume("disk").await;
+        let (session, state) =
+            (cluster.create_session("gateway-0", 1), cluster.fetch_state().await);
+        let (holder, history_id) =
+            (session.holder.clone(), state.history_id().map(|id| HistoryId::new(!id.get())));
+        let poll = PollSession {
+            holder: holder.clone(),
+            history_id,
+            known_revision: state.revision(),
+            known_request_ids: Vec::new(),
+            confirmed_check_id: 0,
+        };
+        let report = ReportClaims { holder, history_id, sequence: 1, changes: Vec::new() };
+        let attach =
+            AttachWriter { history_id, ..session.build_attach(state.find_volume("disk").unwrap()) };
+
+        let errors = [
+            session.peer.call_leader(&poll).await.err(),
+            session.peer.call_leader(&report).await.err(),
+            session.peer.call_leader(&attach).await.err(),
+        ];
+
+        let expected = Some(ControlError::OtherHistory { name: "gateway-0".into() });
+        assert!(errors.iter().all(|error| *error == expected), "errors={errors:?}");
     })
     .await;
 }

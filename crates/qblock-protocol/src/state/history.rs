@@ -54,6 +54,12 @@ impl ClusterState {
         !self.volumes.is_empty() || self.deleted_volumes.value.last().is_some()
     }
 
+    /// Returns the history that a client with this state never leaves. Until it knows a volume, it follows
+    /// the controllers.
+    pub fn get_fixed_history_id(&self) -> Option<HistoryId> {
+        self.history_id.filter(|_| self.has_volumes())
+    }
+
     /// Returns whether the state has neither a map nor volumes, so that no data depends on it.
     pub fn is_unused(&self) -> bool {
         self.groups.is_empty() && !self.has_volumes()

@@ -28,7 +28,7 @@ impl StateMachine {
         report: ReportClaims,
         is_gateway: bool,
     ) {
-        let ReportClaims { holder, sequence, changes } = report;
+        let ReportClaims { holder, sequence, changes, .. } = report;
         let is_removed =
             is_gateway && self.cluster().revocations().contains(Role::Gateway, &holder.name);
         if is_removed || !self.record_sequence(&holder, sequence) {

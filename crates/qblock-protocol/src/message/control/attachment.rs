@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttachEpoch, Holder, Revision, SignedUpdate, VolumeId};
+use crate::{AttachEpoch, HistoryId, Holder, Revision, SignedUpdate, VolumeId};
 
 /// A client session's long poll and liveness signal. The client sends the next one as soon as it
 /// has the reply. The attachments of a session that is silent for a few seconds can be taken over.
@@ -17,6 +17,8 @@ use crate::{AttachEpoch, Holder, Revision, SignedUpdate, VolumeId};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollSession {
     pub holder: Holder,
+    /// See `ClusterState::get_fixed_history_id`. The controllers refuse another one than theirs (R23).
+    pub history_id: Option<HistoryId>,
     pub known_revision: Revision,
     /// `request_id` of each request in the previous reply.
     pub known_request_ids: Vec<u64>,

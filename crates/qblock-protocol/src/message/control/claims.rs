@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachEpoch, AttachmentId, ClaimId, ExportTarget, Holder, Revision, VolumeId, WriterId,
+    AttachEpoch, AttachmentId, ClaimId, ExportTarget, HistoryId, Holder, Revision, VolumeId,
+    WriterId,
 };
 
 /// Applies `changes` in order, as one revision. The reply has the entries of the named volumes, and the
@@ -18,6 +19,8 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportClaims {
     pub holder: Holder,
+    /// See `ClusterState::get_fixed_history_id`. The controllers refuse another one than theirs (R23).
+    pub history_id: Option<HistoryId>,
     /// Higher in each report of a session. A report with a lower or equal one has no effect.
     pub sequence: u64,
     pub changes: Vec<ClaimChange>,
@@ -66,6 +69,8 @@ pub enum ClaimStatus {
 pub struct AttachWriter {
     pub volume_id: VolumeId,
     pub holder: Holder,
+    /// See `ClusterState::get_fixed_history_id`. The controllers refuse another one than theirs (R23).
+    pub history_id: Option<HistoryId>,
     /// Compare-and-swap: the latest attach epoch that the client knows, and at least each one that it
     /// has held.
     pub expected_epoch: AttachEpoch,

@@ -88,8 +88,9 @@ pub enum ControlError {
     )]
     WritesStalled { holder_name: String, node_names: Vec<String> },
     #[error(
-        "node {name:?} has the state of other controllers than these, which started empty at another \
-         time; see \"Two histories\" in recover.md"
+        "{name:?} has the state of another history than the controllers. After `qblock cluster restore`, \
+         restart this gateway or client, or empty this node's data directory; otherwise see \"Two \
+         histories\" in recover.md"
     )]
     OtherHistory { name: String },
     /// Unlike `InvalidArgument`, the value is invalid in every state of the cluster.

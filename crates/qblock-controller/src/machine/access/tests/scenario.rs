@@ -153,7 +153,8 @@ impl Scenario {
         if let Some((status, claim)) = status.zip(client.claim.clone()) {
             client.sequence += 1;
             let (holder, changes) = (client.to_holder(name), vec![ClaimChange { status, ..claim }]);
-            let report = ReportClaims { holder, sequence: client.sequence, changes };
+            let report =
+                ReportClaims { history_id: None, holder, sequence: client.sequence, changes };
             if status != ClaimStatus::Ended {
                 client.last_report = Some(report.clone());
             }
@@ -189,6 +190,7 @@ impl Scenario {
         let (client, volume) = (self.clients[name].clone(), self.get_volume());
         let holder = client.to_holder(name);
         let request = AttachWriter {
+            history_id: None,
             volume_id: volume.volume_id,
             keeps_epoch: volume.holder.as_ref() == Some(&holder),
             holder,
