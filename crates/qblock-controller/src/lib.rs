@@ -25,5 +25,8 @@ pub use encoding::DecodeError;
 pub use memory_log::MemoryLog;
 pub use placement::{MAX_GROUP_COUNT, PLANNED_NODE_COUNT, choose_group_count};
 #[cfg(feature = "raft")]
-pub use raft::{ControllerConfig, ControllerError, MemoryRaft, discard_database, run_controller};
+pub use raft::{
+    ControllerConfig, ControllerError, MemoryRaft, discard_database, has_earlier_format,
+    run_controller,
+};
 pub use recovery::{Backup, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers};

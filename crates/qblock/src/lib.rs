@@ -4,6 +4,7 @@ mod authority;
 mod commands;
 mod config_file;
 mod data_directory;
+mod earlier_release;
 mod export_uri;
 mod image;
 mod log_limit;

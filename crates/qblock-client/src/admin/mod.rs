@@ -17,6 +17,7 @@ mod push;
 mod rebuild;
 mod snapshot_usage;
 mod status;
+mod upgrade;
 mod usage;
 
 use std::cell::{Ref, RefCell};

@@ -13,17 +13,17 @@ use super::authors::Authors;
 use super::{StateMachine, TableChanges};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Effect(Box<EffectKind>);
+pub(crate) struct Effect(EffectKind);
 
 #[derive(Debug, Serialize, Deserialize)]
 enum EffectKind {
-    Changes { updates: Vec<StateUpdate>, tables: TableChanges },
-    Replacement(StateMachine),
+    Changes { updates: Vec<StateUpdate>, tables: Box<TableChanges> },
+    Replacement(Box<StateMachine>),
 }
 
 impl Effect {
     pub fn is_replacement(&self) -> bool {
-        matches!(*self.0, EffectKind::Replacement(_))
+        matches!(self.0, EffectKind::Replacement(_))
     }
 }
 
@@ -36,19 +36,21 @@ impl StateMachine {
     /// `base` must equal this machine when it started recording. If it has not, or a command has
     /// replaced the cluster state, the effect holds the whole machine.
     pub fn take_effect(&mut self, base: &Self) -> Effect {
-        Effect(Box::new(match self.state.stop_recording() {
-            Some(updates) => EffectKind::Changes { updates, tables: base.find_table_changes(self) },
-            None => EffectKind::Replacement(self.clone()),
-        }))
+        Effect(match self.state.stop_recording() {
+            Some(updates) => {
+                EffectKind::Changes { updates, tables: base.find_table_changes(self).into() }
+            }
+            None => EffectKind::Replacement(self.clone().into()),
+        })
     }
 
     pub fn apply_effect(&mut self, effect: Effect) {
-        match *effect.0 {
+        match effect.0 {
             EffectKind::Changes { updates, tables } => {
                 updates.into_iter().for_each(|update| self.state.apply_update(update));
-                self.apply_table_changes(tables);
+                self.apply_table_changes(*tables);
             }
-            EffectKind::Replacement(machine) => *self = machine,
+            EffectKind::Replacement(machine) => *self = *machine,
         }
     }
 }

@@ -2,9 +2,9 @@
 //!
 //! | Table | Key | Value |
 //! | --- | --- | --- |
-//! | `entries` | Log index | One Raft entry |
+//! | `entries` | Log index | `entry::StoredEntry` |
 //! | `singletons` | `metadata` | `storage::Metadata` |
-//! | `singletons` | `snapshot` | `state_store::AppliedState` |
+//! | `singletons` | `snapshot` | `applied_state::AppliedState` |
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -15,10 +15,12 @@ use std::path::Path;
 
 use bytes::Bytes;
 use qblock_disk::is_medium_error;
-use redb::{ReadableTable, TableDefinition};
+use redb::backends::InMemoryBackend;
+use redb::{ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use crate::DecodeError;
+use crate::encoding::open_envelope;
 
 const FILE_NAME: &str = "raft.redb";
 /// The latest database that was damaged or rolled back. Nothing reads it.
@@ -236,6 +238,25 @@ impl Database {
         self.reserve.allocate_blocks();
         Ok(())
     }
+}
+
+/// Returns whether `directory` has an intact database that the next start converts. It opens a copy in
+/// memory, because redb writes to a file that it opens.
+pub fn has_earlier_format(directory: &Path) -> bool {
+    let read_metadata = || -> Result<_, redb::Error> {
+        let (bytes, copy) = (fs::read(directory.join(FILE_NAME))?, InMemoryBackend::new());
+        copy.set_len(bytes.len() as u64)?;
+        copy.write(0, &bytes)?;
+        let tables = redb::Database::builder()
+            .set_check_integrity_on_open(true)
+            .create_with_backend(copy)?;
+        let singletons = tables.begin_read()?.open_table(SINGLETONS)?;
+        Ok(singletons.get(METADATA_KEY)?.map(|value| value.value().to_vec()))
+    };
+    read_metadata().ok().flatten().is_some_and(|bytes| {
+        open_envelope(&bytes)
+            .is_ok_and(|(version, _)| qblock_migration::FORMAT_VERSIONS.contains(&version))
+    })
 }
 
 /// Distinguishes an unreadable file from one whose writes or syncs fail with the same error.

@@ -43,7 +43,7 @@ use tokio::select;
 
 use self::compaction::run_compaction;
 use self::database::DatabaseError;
-pub use self::database::discard_database;
+pub use self::database::{discard_database, has_earlier_format};
 use self::entry::LogRecord;
 use self::environment::Environment;
 use self::log::RaftLog;

@@ -17,6 +17,7 @@ use qblock_quorum::Cluster;
 use super::GlobalOptions;
 use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
+use crate::earlier_release::{check_earlier_release_stopped, remove_obsolete_files};
 use crate::output::{format_table, start_spinner, write_output_file};
 use crate::process_report::{CONTROLLER_DISCOVERY_TIME, ProcessReporter};
 use crate::runtime_directory::{prepare_runtime_path, read_runtime_link};
@@ -109,6 +110,10 @@ async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) 
             )
         })?;
     let _lock = DataDirectoryLock::acquire(&data, directory.certificate())?;
+    if qblock_controller::has_earlier_format(&data) {
+        check_earlier_release_stopped(&directory).await?;
+    }
+    remove_obsolete_files(&data);
     let runtime_path = prepare_runtime_path(
         runtime_directory.or_else(|| read_runtime_link(directory.path())).as_deref(),
         directory.certificate().cluster_id,

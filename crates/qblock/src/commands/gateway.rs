@@ -18,6 +18,9 @@ use sd_notify::NotifyState;
 use super::GlobalOptions;
 use super::credentials::revoke_name;
 use crate::config_file::ConfigFileOption;
+use crate::earlier_release::{
+    check_earlier_release_stopped, has_obsolete_files, remove_obsolete_files,
+};
 use crate::export_uri::ServerUri;
 use crate::process_report::ProcessReporter;
 use crate::service::{
@@ -90,6 +93,10 @@ impl Command {
 async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {
     let RunOptions { socket, listen, tls_directory, rack, threads, cache_size, .. } = run_options;
     let directory = open_client_directory(&options.get_cluster_path()?, Role::Gateway)?;
+    if has_obsolete_files(directory.path()) {
+        check_earlier_release_stopped(&directory).await?;
+        remove_obsolete_files(directory.path());
+    }
     let mut addresses: Vec<_> =
         listen.into_iter().map(Address::Tcp).chain(socket.map(Address::Unix)).collect();
     if addresses.is_empty() {

@@ -19,11 +19,13 @@ mod node_service;
 mod pool;
 mod snapshot;
 mod status;
+mod upgrade;
 mod usage;
 mod volume;
 
 use std::io::{IsTerminal, Write, stderr};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -31,6 +33,7 @@ use clap_complete::Shell;
 use qblock_client::admin::AdminError;
 use qblock_console::GlobalOptions;
 use qblock_protocol::message::control::ControlError;
+use qblock_protocol::{VersionRange, WIRE_FORMAT_VERSION};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::LocalRuntime;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -44,9 +47,15 @@ use crate::output::print_line;
 
 const MAX_QUEUED_LOG_LINES: usize = 8192;
 
+/// Two builds work together if their wire formats are equal and they share the active cluster version.
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (release, supported) = (env!("CARGO_PKG_VERSION"), VersionRange::get_supported());
+    format!("{release} (wire format {WIRE_FORMAT_VERSION}, cluster version {supported})")
+});
+
 /// A replicated block store that serves volumes over NBD
 #[derive(Parser)]
-#[command(name = "qblock", version, after_help = "To try it on this machine: qblock cluster up")]
+#[command(name = "qblock", version = VERSION.as_str(), after_help = "To try it on this machine: qblock cluster up")]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
@@ -96,6 +105,9 @@ enum Command {
     /// Prepare to stop a host or rack
     #[command(subcommand)]
     Maintenance(maintenance::Command),
+    /// Show the versions of all processes, or finalize a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Issue, renew, revoke and list certificates, and enroll machines
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -132,6 +144,7 @@ impl Command {
             Self::Controller(command) => command.run(options).await,
             Self::Config(command) => command.run(options).await,
             Self::Maintenance(command) => command.run(options).await,
+            Self::Upgrade(command) => command.run(options).await,
             Self::Credentials(command) => command.run(options).await,
             Self::Authority(command) => command.run(options).await,
             Self::Monitor(command) => command.run(options).await,

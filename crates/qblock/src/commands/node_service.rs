@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::GlobalOptions;
 use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
+use crate::earlier_release::check_earlier_release_stopped;
 use crate::process_report::ProcessReporter;
 use crate::restore_marker::{read_restore_marker, remove_restore_marker};
 use crate::runtime_directory::{open_runtime_file, read_runtime_link};
@@ -71,6 +72,12 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     let directory = open_service_directory(&options.get_cluster_path()?, Role::Node)?
         .with_polling(arguments.polling.busy_poll);
     let _lock = DataDirectoryLock::acquire(&arguments.data, directory.certificate())?;
+    let format_context = || format!("cannot open {:?}", arguments.data);
+    let disk = open_disk(&arguments.data, arguments.disk_backend).with_context(format_context)?;
+    // Opening the store reports any error, or repairs its cause.
+    if qblock_store::has_earlier_format(&*disk).await.unwrap_or(false) {
+        check_earlier_release_stopped(&directory).await?;
+    }
     let network = directory.open_network()?;
     let listener = network.listen(&arguments.listen)?;
     let mut config = create_config(&directory, &arguments, listener.local_address())?;
@@ -89,11 +96,8 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     let is_restored = config.cluster_restore.is_some();
     config.filesystem_id = read_filesystem_id(&arguments.data);
     tracing::info!(name = directory.name(), description = ?config.description, "starting the node");
-    let open_node = async {
-        let disk = open_disk(&arguments.data, arguments.disk_backend)?;
-        anyhow::Ok(Node::open(config, network, disk, rand::random()).await?)
-    };
-    let node = open_node.await.with_context(|| format!("cannot open {:?}", arguments.data))?;
+    let node =
+        Node::open(config, network, disk, rand::random()).await.with_context(format_context)?;
     if is_restored {
         remove_restore_marker(&arguments.data)?;
     }
