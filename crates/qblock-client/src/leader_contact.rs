@@ -6,6 +6,8 @@ use std::time::Duration;
 use qblock_protocol::message::control::MAX_CONTROL_WAIT;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::read_lease::ReadLease;
+
 /// Time without the reply to a poll after which the client assumes that there is no leader.
 const LEADER_SILENCE_TIMEOUT: Duration = MAX_CONTROL_WAIT.saturating_mul(3);
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
@@ -18,9 +20,7 @@ pub(crate) const STALE_STATE_TIMEOUT: Duration =
     LEADER_SILENCE_TIMEOUT.saturating_add(Duration::from_secs(3));
 
 pub(crate) struct LeaderContact {
-    reply_time: Cell<Instant>,
-    /// The reply before the latest one. The latest poll was sent after it.
-    previous_reply_time: Cell<Instant>,
+    lease: ReadLease,
     /// The latest reply, or the end of the latest pause.
     silence_start_time: Cell<Instant>,
     /// The latest reply of a leader that the nodes have not confirmed, which counts as silent.
@@ -33,8 +33,7 @@ impl LeaderContact {
     pub fn new() -> Self {
         let now = Instant::now();
         Self {
-            reply_time: now.into(),
-            previous_reply_time: now.into(),
+            lease: ReadLease::new(LEADER_SILENCE_TIMEOUT),
             silence_start_time: now.into(),
             unconfirmed_reply_time: now.into(),
             last_tick_time: now.into(),
@@ -43,13 +42,13 @@ impl LeaderContact {
     }
 
     pub fn record_reply(&self) {
-        self.previous_reply_time.set(self.reply_time.replace(Instant::now()));
+        self.lease.record_reply();
         self.silence_start_time.set(Instant::now());
     }
 
-    /// Unlike [`Self::is_silent`], this counts the time of a pause, and the delay of the reply.
+    /// Unlike [`Self::is_silent`], this counts the time of a pause or suspension, and the delay of the reply.
     pub fn has_recent_reply(&self) -> bool {
-        self.previous_reply_time.get().elapsed() < LEADER_SILENCE_TIMEOUT
+        self.lease.is_valid()
     }
 
     pub fn record_unconfirmed_reply(&self) {

@@ -38,6 +38,7 @@ mod leader_contact;
 mod open;
 mod pending_set;
 mod read;
+mod read_lease;
 mod session;
 mod shared_call;
 mod started_requests;

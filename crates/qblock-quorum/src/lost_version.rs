@@ -72,7 +72,7 @@ impl Cluster {
         if !guard!("R17.loss-before-giving-up") || volume.is_doubtful(key.layer_id, key, record) {
             return Ok(());
         }
-        let (version, loss_change_count) = (record.version, volume.group_rebuild_count);
+        let (version, loss_change_count) = (record.version, volume.loss_change_count);
         match self.call_controller(&AddBlockLoss { key, version, loss_change_count }).await {
             Ok(Ok(update)) => {
                 self.merge_state(update);

@@ -48,7 +48,7 @@ impl Admin {
             // A loss can have removed copies whose source is intact (R21).
             self.fetch_state().await?;
             let previous_entry = std::mem::replace(&mut entry, get_entry()?);
-            if entry.group_rebuild_count == previous_entry.group_rebuild_count {
+            if entry.loss_change_count == previous_entry.loss_change_count {
                 break;
             }
         }

@@ -129,7 +129,7 @@ impl Admin {
             let is_affected = |other: &VolumeEntry| other.volume_id == volume.volume_id;
             self.invalidate_snapshot_caches(is_affected, is_forced).await?;
         }
-        let loss_change_count = volume.group_rebuild_count;
+        let loss_change_count = volume.loss_change_count;
         self.change_volume(&volume.name, VolumeCommand::AcceptLosses { loss_change_count }).await?;
         self.wait_for_users(volume.volume_id).await;
         Ok(())

@@ -51,7 +51,7 @@ impl Reader<'_> {
         // A loss leaves no record of the blocks that it has changed (R21).
         let precedes_loss = || {
             let volume = self.context.get_volume(self.volume_id)?;
-            Ok::<_, QuorumError>(base_layer_id < volume.rebuilt_layer_id)
+            Ok::<_, QuorumError>(base_layer_id < volume.loss_layer_id)
         };
         let whole_range = ChangeExtent { length_bytes: range.end - range.start, is_changed: true };
         if precedes_loss()? {

@@ -110,7 +110,7 @@ impl Reader<'_> {
         let group_count = Some(state.group_count()).filter(|&count| count > 0)?;
         let stripe_index = requests.first()?.0.to_stripe_index();
         let group = state.get_group(compute_group_id(self.volume_id, stripe_index, group_count))?;
-        let change_count = state.get_volume(self.volume_id)?.group_rebuild_count;
+        let change_count = state.get_volume(self.volume_id)?.loss_change_count;
         (!state.is_majority_lost(group))
             .then_some((group.epoch, guard!("R21.cached-record", change_count, else 0)))
     }

@@ -2,6 +2,9 @@
 //!
 //! No limit of the catalog applies here: without its loss, a block could not be recovered at all.
 
+use std::collections::BTreeSet;
+use std::slice;
+
 use qblock_protocol::message::control::{AddBlockLoss, ControlError};
 use qblock_protocol::{
     GroupId, GroupSet, Loss, LossScope, NodeId, Record, RecordKind, VolumeEntry, guard,
@@ -34,6 +37,7 @@ impl StateMachine {
             let (group_ids, size_bytes) = (group_ids.clone(), volume.size_bytes);
             self.add_loss(volume, LossScope::Groups { group_ids, group_count, size_bytes });
         }
+        volumes.extend(self.record_change_in_clones(&volumes));
         self.state.publish_volumes(volumes);
         self.rebuilding_group_ids.extend(group_ids.iter());
     }
@@ -61,26 +65,28 @@ impl StateMachine {
                 && key.layer_id <= volume.head_layer_id,
             "node_id={sender_id} cannot hold version={version} of {key}"
         );
-        // Each remaining loss has raised the count by one since the latest acceptance.
-        let accepted_count = volume.group_rebuild_count.saturating_sub(volume.losses.len() as u32);
+        // Each remaining loss has raised the count since the latest acceptance.
+        let accepted_count = volume.loss_change_count.saturating_sub(volume.losses.len() as u32);
         let record = Record { version, kind: RecordKind::Payload };
         if loss_change_count >= accepted_count && !volume.is_doubtful(key.layer_id, key, record) {
             let (block_index, layer_id) = (key.block_index, key.layer_id);
             self.add_loss(&mut volume, LossScope::Block { block_index, layer_id });
-            self.state.publish_volumes([volume]);
+            let clones = self.record_change_in_clones(slice::from_ref(&volume));
+            self.state.publish_volumes(clones.into_iter().chain([volume]));
         }
         Ok(())
     }
 
-    /// Keeps the attach epoch, so the holder's writes in flight are not affected.
+    /// Keeps the attach epoch, so the holder's writes in flight are not affected. The caller must
+    /// publish `volume` next.
     pub(super) fn accept_losses(
-        &self,
+        &mut self,
         volume: &mut VolumeEntry,
         loss_change_count: u32,
     ) -> Result<(), ControlError> {
         let (state, name) = (self.cluster(), &volume.name);
         ensure_argument!(
-            loss_change_count == volume.group_rebuild_count,
+            loss_change_count == volume.loss_change_count,
             "the losses of volume {name:?} have changed meanwhile; check `qblock loss list {name}`, \
              and run the command again"
         );
@@ -96,8 +102,26 @@ impl StateMachine {
         );
         if !std::mem::take(&mut volume.losses).is_empty() {
             record_loss_change(volume);
+            let clones = self.record_change_in_clones(slice::from_ref(volume));
+            self.state.publish_volumes(clones);
         }
         Ok(())
+    }
+
+    /// Returns the next entries of the other volumes that read through one of `volumes`.
+    fn record_change_in_clones(&self, volumes: &[VolumeEntry]) -> Vec<VolumeEntry> {
+        let mut known_ids = BTreeSet::from_iter(volumes.iter().map(|volume| volume.volume_id));
+        let (mut parent_ids, mut clones) = (Vec::from_iter(known_ids.clone()), Vec::new());
+        while let Some(parent_id) = parent_ids.pop().filter(|_| guard!("R21.clone-backups")) {
+            for clone in self.state.iter_clones(parent_id) {
+                if known_ids.insert(clone.volume_id) {
+                    parent_ids.push(clone.volume_id);
+                    clones.push(VolumeEntry::clone(clone));
+                }
+            }
+        }
+        clones.iter_mut().for_each(record_loss_change);
+        clones
     }
 
     /// The caller must publish `volume` next. The new attach epoch separates the later writes from the
@@ -113,6 +137,6 @@ impl StateMachine {
 
 /// Records that a backup or a cache of any existing snapshot can differ from its later content.
 fn record_loss_change(volume: &mut VolumeEntry) {
-    volume.rebuilt_layer_id = volume.head_layer_id;
-    volume.group_rebuild_count = volume.group_rebuild_count.saturating_add(1);
+    volume.loss_layer_id = volume.head_layer_id;
+    volume.loss_change_count = volume.loss_change_count.saturating_add(1);
 }

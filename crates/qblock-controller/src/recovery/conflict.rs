@@ -18,8 +18,8 @@ pub(super) fn select_backup_entries(observed: &ClusterState, backup: &ClusterSta
         *saved = Arc::new(VolumeEntry {
             claims: merge_claims(volume, saved),
             writer_revision: saved.writer_revision.max(volume.writer_revision),
-            rebuilt_layer_id: saved.rebuilt_layer_id.max(volume.rebuilt_layer_id),
-            group_rebuild_count: saved.group_rebuild_count.max(volume.group_rebuild_count),
+            loss_layer_id: saved.loss_layer_id.max(volume.loss_layer_id),
+            loss_change_count: saved.loss_change_count.max(volume.loss_change_count),
             revision: saved.revision,
             size_bytes: saved.size_bytes,
             attach_epoch: saved.attach_epoch.max(volume.attach_epoch),

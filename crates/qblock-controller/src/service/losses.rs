@@ -44,14 +44,19 @@ impl Leader {
     fn list_outdated_clients(&self, request: &ListOutdatedClients) -> BTreeSet<String> {
         let (machine, sessions) = (self.borrow_machine(), self.sessions.borrow());
         let (state, revision) = (machine.cluster(), request.revision);
-        let gateway_names = (machine.iter_gateway_names()).filter(|name| {
-            guard!("W9.rebuild-gateways") && !sessions.has_gateway_revision(name, revision)
-        });
-        // A gateway's claim outlives its process, so the gateway's running sessions answer for it.
         let volumes = request.volume_ids.iter().filter_map(|&id| state.get_volume(id));
-        let claimant_names = (volumes.flat_map(|volume| &volume.claims))
-            .filter(|claim| !claim.is_gateway && !sessions.has_revision(&claim.owner, revision))
-            .map(|claim| &claim.owner.name);
-        gateway_names.chain(claimant_names).cloned().collect()
+        let (gateway_claims, client_claims): (Vec<_>, Vec<_>) =
+            volumes.flat_map(|volume| &volume.claims).partition(|claim| claim.is_gateway);
+        // A gateway's claim outlives its process, so the gateway's running sessions answer for it.
+        let gateway_names = (gateway_claims.iter().map(|claim| &claim.owner.name))
+            .filter(|name| !machine.is_gateway_stopped(name))
+            .chain(machine.iter_gateway_names())
+            .filter(|name| {
+                guard!("W9.rebuild-gateways") && !sessions.has_gateway_revision(name, revision)
+            });
+        let client_names = (client_claims.iter().map(|claim| &claim.owner))
+            .filter(|owner| guard!("W9.rebuild-clients") && !sessions.has_revision(owner, revision))
+            .map(|owner| &owner.name);
+        gateway_names.chain(client_names).cloned().collect()
     }
 }

@@ -191,12 +191,13 @@ async fn lets_only_administrator_change_group_that_lost_its_majority() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn marks_volumes_once_for_each_loss_of_majority() {
+async fn adds_one_loss_for_each_loss_of_majority() {
     run_test(async {
         let mut cluster = start_with_empty_nodes().await;
-        cluster.create_volume("disk").await;
+        let volume_id = cluster.create_volume("disk").await;
+        cluster.create_session("gateway", 1).attach_volume(volume_id).await.unwrap();
         let members = [0, 1, 2, 3, 4].map(|index| cluster.nodes[index].member);
-        let mut rebuild_counts = Vec::new();
+        let mut loss_counts = Vec::new();
 
         // The second change repeats the first, like that of another group with the same members.
         for (removed_indexes, leaving_index, joining_index, outcome) in [
@@ -214,10 +215,10 @@ async fn marks_volumes_once_for_each_loss_of_majority() {
             begin_change(&cluster.0, epoch.get(), leaving, joining).await.unwrap();
             let change = DecidedChange { group_id: GROUP_ID, change_epoch: epoch.next(), outcome };
             cluster.0.call_leader(&RecordOutcomes { changes: vec![change] }).await.unwrap();
-            rebuild_counts.push(cluster.fetch_volume("disk").await.group_rebuild_count);
+            loss_counts.push(cluster.fetch_volume("disk").await.losses.len());
         }
 
-        assert_eq!(rebuild_counts, [1, 1, 2]);
+        assert_eq!(loss_counts, [1, 1, 2]);
     })
     .await;
 }

@@ -7,6 +7,7 @@ mod deletion;
 mod group;
 mod harness;
 mod history;
+mod losses;
 mod node;
 mod placement;
 mod raft;

@@ -95,8 +95,8 @@ fn convert_volume(volume: &VolumeEntry, guests: &mut Guests) -> live::VolumeEntr
         is_flattened: volume.is_flattened,
         pool: volume.pool.clone(),
         limits: transcode(&volume.limits),
-        rebuilt_layer_id: volume.rebuilt_layer_id,
-        group_rebuild_count: volume.group_rebuild_count,
+        loss_layer_id: volume.rebuilt_layer_id,
+        loss_change_count: volume.group_rebuild_count,
         creation_id: volume.creation_id,
         writer_revision: volume.revision,
         ..live::VolumeEntry::default()

@@ -18,11 +18,7 @@ pub(super) async fn handle_list_cached_copies(
     let next = copies.last().map(|last| CopyCursor { group_id, after: Some(last.key) });
     copies.retain(|copy| replica.voter.compute_group_id(copy.key) == group_id);
     yield_now().await;
-    CopyPage {
-        copies: copies.into_iter().map(report_cached_copy).collect(),
-        next,
-        ..CopyPage::default()
-    }
+    CopyPage { copies: copies.into_iter().map(report_cached_copy).collect(), next }
 }
 
 pub(crate) fn report_cached_copy(copy: DropCandidate) -> CopyReport {

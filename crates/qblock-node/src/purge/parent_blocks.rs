@@ -93,7 +93,7 @@ fn list_ancestors(cluster: &Cluster, (volume_id, layer_id, _): StripeKey) -> Vec
 fn hash_loss_counts(cluster: &Cluster, stripe: StripeKey) -> u64 {
     let state = cluster.state();
     let counts: Vec<Option<u32>> = (list_ancestors(cluster, stripe).iter())
-        .map(|parent| Some(state.get_volume(parent.volume_id)?.group_rebuild_count))
+        .map(|parent| Some(state.get_volume(parent.volume_id)?.loss_change_count))
         .collect();
     BuildHasherDefault::<DefaultHasher>::new().hash_one(counts)
 }

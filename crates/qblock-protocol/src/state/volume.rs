@@ -112,10 +112,11 @@ pub struct VolumeEntry {
     pub former_user_names: BTreeSet<String>,
     /// Reads in these scopes fail until the block is overwritten or the losses are accepted (R21).
     pub losses: Vec<Loss>,
-    /// The head layer at the latest change of `losses`, which can change the blocks of lower layers.
-    pub rebuilt_layer_id: LayerId,
-    /// Grows with each change of `losses`, also if the head layer is the same.
-    pub group_rebuild_count: u32,
+    /// The head layer at the latest change of its or an ancestor's `losses`, which can change the blocks
+    /// of lower layers.
+    pub loss_layer_id: LayerId,
+    /// Grows with each such change, also if the head layer is the same.
+    pub loss_change_count: u32,
     /// Whether a guest of release 0.1.0, which had no open records, can have the volume open.
     pub has_unrecorded_guests: bool,
     /// Keyed by the attach epoch that each rebuild of the controllers since the latest unlock started.

@@ -7,13 +7,14 @@ use qblock_client::admin::{AdminError, RebuildOptions};
 use qblock_client::{Client, Volume, VolumeError};
 use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::change::CollectCopies;
+use qblock_protocol::message::control::PollSession;
 use qblock_sim::{Cluster, Message, RuleAction, wait_until};
 use tokio::time::{sleep, timeout};
 
 use crate::losses::assert_doubtful;
 use crate::support::{
-    BLOCK, TIMEOUT, assert_content, assert_zeros, create_config, create_options, create_snapshot,
-    generate_data, run_on_three_nodes, run_scenario, write_data,
+    BLOCK, TIMEOUT, assert_content, assert_zeros, create_clone, create_config, create_options,
+    create_snapshot, generate_data, run_on_three_nodes, run_scenario, write_data,
 };
 
 const FORCED: RebuildOptions = RebuildOptions { is_forced: true, is_survivor_only: false };
@@ -98,6 +99,26 @@ fn changes_nothing_until_gateway_has_confirmed_loss_of_groups() {
         cluster.network().remove_faults();
         rebuild_groups(cluster, RebuildOptions::default()).await.unwrap();
         assert_doubtful(&snapshot, 0).await;
+    });
+}
+
+#[test]
+fn changes_nothing_until_client_with_claim_has_confirmed_loss_of_groups() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        create_clone(cluster, "disk", "clone").await;
+        let view = Rc::clone(cluster.connect_admin().cluster());
+        let _clone = Client::new(view, create_config("tool")).open_volume("clone").await.unwrap();
+        cluster.wait_until_healed().await;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.decode_request::<PollSession>().is_some_and(|poll| poll.holder.name == "tool")
+        });
+        erase_two_nodes(cluster).await;
+
+        let result = rebuild_groups(cluster, RebuildOptions::default()).await;
+
+        let Err(AdminError::ClientsSilent { client_names }) = result else { panic!("{result:?}") };
+        assert_eq!((client_names, has_losses(cluster)), (vec!["tool".into()], false));
     });
 }
 

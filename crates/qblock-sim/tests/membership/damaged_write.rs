@@ -229,9 +229,9 @@ fn fails_read_of_cached_snapshot_block_whose_version_was_given_up() {
         }
 
         cluster.kill_process(&lost_name);
-        cluster.remove_node(&lost_name).await.unwrap();
         network.remove_faults();
         cluster.start_process(&missing_name);
+        cluster.remove_node(&lost_name).await.unwrap();
         wait_until_true(|| count_losses(&cluster) == 2).await;
         sleep(OBSERVATION_PERIOD).await;
 

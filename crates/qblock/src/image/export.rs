@@ -112,12 +112,13 @@ async fn write_consistent_image(
     result
 }
 
-/// Fails if a writer or a group rebuild may have changed `source` since `entry` was current.
+/// Fails if a writer or a loss (R21) may have changed `source` since `entry` was current.
 async fn check_unchanged(admin: &Admin, source: &Volume, entry: &VolumeEntry) -> Result<()> {
     ensure!(
         (admin.fetch_state().await?.get_volume(entry.volume_id))
-            .is_none_or(|current| current.group_rebuild_count == entry.group_rebuild_count),
-        "a group was rebuilt during the export; run the command again"
+            .is_none_or(|current| current.loss_change_count == entry.loss_change_count),
+        "the volume's losses changed during the export; check `qblock loss list`, and run the command \
+         again"
     );
     if source.is_read_only() {
         return Ok(());

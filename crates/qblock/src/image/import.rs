@@ -93,8 +93,8 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
         check_format(&footer).await?;
         volume.close().await;
         ensure!(
-            admin.fetch_volume(name).await?.group_rebuild_count == 0,
-            "a group was rebuilt during the import; run the command again"
+            admin.fetch_volume(name).await?.loss_change_count == 0,
+            "blocks were lost during the import; run the command again"
         );
         Ok(size_bytes)
     };
