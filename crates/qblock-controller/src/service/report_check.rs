@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qblock_protocol::Holder;
 use qblock_protocol::message::control::{ControlError, MAX_CONTROL_WAIT};
+use qblock_protocol::{Holder, guard};
 use tokio::time::{Instant, timeout};
 
 use super::HandlerResult;
@@ -52,7 +52,9 @@ impl Leader {
         request_id: u64,
         deadline: Instant,
     ) -> HandlerResult<()> {
-        self.wait_for_session_reports(deadline).await?;
+        if guard!("W9.new-leader-awaits-sessions") {
+            self.wait_for_session_reports(deadline).await?;
+        }
         let (check_id, start_time) =
             self.sessions.borrow_mut().checks.get_or_start_check(request_id);
         let mut names = self.borrow_machine().iter_gateway_names().cloned().collect();
@@ -76,7 +78,8 @@ impl Leader {
         let sessions: Vec<_> =
             change.client_names.iter().flat_map(|name| self.list_sessions(name)).collect();
         let is_delivered = |session: &Holder| {
-            self.is_session_absent(session)
+            !guard!("W9.command-awaits-delivery")
+                || self.is_session_absent(session)
                 || self.sessions.borrow().has_revision(session, change.revision)
         };
         let (_, start_time) = self.sessions.borrow_mut().checks.get_or_start_check(request_id);

@@ -70,19 +70,24 @@ fn counts_write_in_flight_as_below_quorum_only_for_removal_of_absent_member() {
 fn reports_success_only_if_some_group_has_stored_change() {
     run_scenario(create_options(&[400; 4]), create_config("first"), async |cluster, _, _| {
         let admin = cluster.connect_admin();
-        let resize_volume = async |block_count| {
-            let size_bytes = VOLUME_BYTES + block_count * BLOCK;
-            admin.change_volume("disk", VolumeCommand::Resize { size_bytes }).await
+        let set_limit = async |count| {
+            let command =
+                VolumeCommand::Set { max_iops: Some(count), max_bandwidth: None, pool: None };
+            admin.change_volume("disk", command).await
         };
         cluster.kill_process("node-0");
         cluster.kill_process("node-1");
         // Each revision selects the next group.
-        for block_count in 1..=16 {
-            resize_volume(block_count).await.unwrap();
+        for count in 1..=16 {
+            set_limit(count).await.unwrap();
         }
+        // An open without a leader takes the size from any one group (W5).
+        let resize = VolumeCommand::Resize { size_bytes: VOLUME_BYTES + BLOCK };
+        let result = admin.change_volume("disk", resize).await;
+        assert!(matches!(result, Err(AdminError::FenceFailed { .. })), "result={result:?}");
 
         cluster.kill_process("node-2");
-        let result = resize_volume(17).await;
+        let result = set_limit(17).await;
 
         assert!(matches!(result, Err(AdminError::ChangeNotStored { .. })), "result={result:?}");
     });

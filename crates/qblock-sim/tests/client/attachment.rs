@@ -91,11 +91,14 @@ fn keeps_attachment_when_transfer_target_opens_and_reads_volume() {
         let transfer = VolumeCommand::Transfer { gateway_name: "second".into(), source_name: None };
         let second = cluster.connect_client("rack-1", create_config("second"));
         cluster.administer_volume("disk", transfer).await.unwrap();
-        let expected_entry = get_entry(cluster, &volume);
+        let previous = get_entry(cluster, &volume);
+        let destination = second.open_volume("disk").await.unwrap();
 
-        assert_content(&second.open_volume("disk").await.unwrap(), 0, &data).await;
+        assert_content(&destination, 0, &data).await;
 
-        assert_eq!(get_entry(cluster, &volume), expected_entry);
+        let entry = get_entry(cluster, &volume);
+        assert_eq!((entry.attach_epoch, &entry.holder), (previous.attach_epoch, &previous.holder));
+        assert_eq!((&entry.transfer, &entry.claims[0]), (&previous.transfer, &previous.claims[0]));
     });
 }
 

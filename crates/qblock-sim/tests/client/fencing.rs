@@ -10,7 +10,7 @@ use qblock_protocol::message::block::{Accept, Prepare, Read};
 use qblock_protocol::message::control::{
     ControlError, Heartbeat, PollSession, RenewAttachment, VolumeCommand,
 };
-use qblock_protocol::{GroupId, Holder, RecordKind};
+use qblock_protocol::{ClaimState, GroupId, RecordKind};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
@@ -150,7 +150,8 @@ fn locks_silent_gateway_but_not_its_successor_after_open_has_fenced_it() {
         cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
 
         let volume = cluster.borrow_state().find_volume("disk").unwrap().clone();
-        assert_eq!(Vec::from_iter(&volume.locked_gateways), ["gateway-0"]);
+        let claims = Vec::from_iter(volume.claims.iter().map(|it| (&*it.owner.name, it.state)));
+        assert_eq!(claims, [("gateway-0", ClaimState::Locked), ("gateway-1", ClaimState::Reader)]);
         cluster.write("gateway-1", "disk", 0..1).await.unwrap();
     });
 }
@@ -397,15 +398,14 @@ fn refuses_write_that_arrives_during_lock_and_starts_after_unlock() {
 }
 
 #[test]
-fn refuses_write_that_arrived_before_displacement_of_earlier_session() {
+fn refuses_write_that_arrived_before_displacement_within_same_epoch() {
     run_on_three_nodes(async |_, client, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
         let stamp = volume.create_stamp();
-        // Like `FinishUpgrade`, this displaces a session and leaves `writer_epoch` unchanged.
+        // Like the report of a late claim, this displaces the claim and raises no epoch.
         let mut update = client.cluster().state().select_entries([], [volume.volume_id()]);
         let entry = Arc::make_mut(&mut update.volumes[0]);
-        let session = Holder { session_id: !client.holder().session_id, ..client.holder().clone() };
-        entry.displaced_sessions.insert(session, entry.attach_epoch.next());
+        entry.claims[0].state = ClaimState::Displaced;
         entry.revision = entry.revision.next();
         assert!(client.cluster().merge_state(update));
 

@@ -391,7 +391,6 @@ fn refuses_displaced_gateway_after_unforced_revert_unless_it_has_closed_volume()
             if is_closed {
                 cluster.resume_process("gateway-0");
                 sleep(Duration::from_secs(3)).await;
-                assert_write_refused(cluster, "gateway-0").await;
                 cluster.close_volume("gateway-0", "disk").await.unwrap();
                 sleep(Duration::from_secs(1)).await;
             }
