@@ -29,12 +29,10 @@ async fn write_previous_version(cluster: &Cluster) -> (Roles, u64) {
     (roles, value)
 }
 
-/// Damages the first page of each block that the node `name` wrote last.
+/// Damages the first page of the two blocks that the node `name` wrote last, which have its highest slots.
 fn damage_last_blocks(cluster: &Cluster, name: &str) {
-    let mut writes = cluster.get_disk(name).list_last_writes().into_iter();
-    let (_, blocks) =
-        writes.rfind(|(_, range)| range.end - range.start > BLOCK_BYTES as u64).unwrap();
-    for offset_bytes in blocks.step_by(BLOCK_BYTES) {
+    let page_offsets = &cluster.get_disk(name).list_nonzero_pages()[DATA_FILE_NAME];
+    for &offset_bytes in page_offsets.rchunks(PAGES_PER_BLOCK).take(2).map(|block| &block[0]) {
         cluster.flip_bit(name, DATA_FILE_NAME, offset_bytes, 0);
     }
 }
