@@ -1,0 +1,193 @@
+//! Reverts, detaches and unlocks under guests (W1, W3, W9).
+
+use std::time::Duration;
+
+use qblock_protocol::ClaimState;
+use qblock_protocol::message::control::VolumeCommand;
+use qblock_sim::fleet::{ClientKind, ListenerKind, Naming, StreamEnd, VOLUME_NAME};
+use tokio::time::sleep;
+
+use crate::support::{
+    LONG_DELAY, SHORT_DELAY, assert_command_refused, assert_gateway_usable, assert_write_refused,
+    close_volume, recover, run_by_id, run_by_id_and_name, run_by_name, run_with, start_bare_guest,
+};
+
+#[test]
+fn refuses_guest_after_forced_revert() {
+    for restarts_gateway in [false, true] {
+        run_by_id_and_name(async |fleet| {
+            let guest = fleet.start_guest(0).await.unwrap();
+            let initial_value = guest.read(0).await.unwrap();
+            guest.write(0).await.unwrap();
+            assert_command_refused(fleet.revert_volume(false).await);
+            if restarts_gateway {
+                fleet.kill_gateway(0);
+            }
+
+            fleet.revert_volume(true).await.unwrap();
+
+            recover(fleet).await;
+            assert_write_refused(&guest).await;
+            assert_eq!(fleet.inspect_export(1).await, Ok(initial_value));
+            assert_gateway_usable(fleet, &guest).await;
+        });
+    }
+}
+
+#[test]
+fn drops_write_of_dead_guest_that_arrives_after_revert_and_unlock() {
+    for waits_in_proxy in [false, true] {
+        run_by_id_and_name(async |fleet| {
+            let guest = fleet.start_guest(0).await.unwrap();
+            let (initial_value, connection) =
+                (guest.read(0).await.unwrap(), guest.get_connection());
+            guest.write(0).await.unwrap();
+            if waits_in_proxy {
+                connection.stall()
+            } else {
+                fleet.pause_gateway(0)
+            }
+            drop(guest.write(0));
+            sleep(SHORT_DELAY).await;
+            connection.hide_client_close();
+            guest.kill();
+            fleet.revert_volume(true).await.unwrap();
+            fleet.unlock_volume().await.unwrap();
+
+            connection.resume();
+            recover(fleet).await;
+
+            assert_eq!(fleet.inspect_export(1).await, Ok(initial_value));
+        });
+    }
+}
+
+#[test]
+fn refuses_guest_after_forced_detach() {
+    for has_written in [false, true] {
+        run_by_id_and_name(async |fleet| {
+            let guest = fleet.start_guest(0).await.unwrap();
+            if has_written {
+                guest.write(0).await.unwrap();
+            }
+            start_bare_guest(fleet, 1).await;
+            fleet.restart_gateway(0);
+
+            fleet.detach_volume(None, true).await.unwrap();
+
+            assert_write_refused(&guest).await;
+        });
+    }
+}
+
+#[test]
+fn refuses_migrated_guest_that_has_not_written_after_forced_detach() {
+    run_by_id_and_name(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        fleet.start_client(0, VOLUME_NAME, ClientKind::Libnbd).await.unwrap();
+        fleet.migrate_guest(&guest, 1).await.unwrap();
+
+        fleet.detach_volume(None, true).await.unwrap();
+
+        assert_write_refused(&guest).await;
+    });
+}
+
+#[test]
+fn admits_write_of_other_gateway_directly_after_forced_detach() {
+    run_by_name(async |fleet| {
+        fleet.start_writer(0).await;
+        let second_guest = start_bare_guest(fleet, 1).await;
+        fleet.pause_gateway(1);
+        fleet.detach_volume(None, true).await.unwrap();
+        let write = second_guest.write(0);
+        sleep(Duration::from_secs(2)).await;
+
+        fleet.remove_faults();
+
+        write.await.unwrap();
+    });
+}
+
+#[test]
+fn keeps_lock_of_forced_revert_after_its_guest_has_quit() {
+    run_by_name(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        fleet.revert_volume(true).await.unwrap();
+
+        guest.shut_down();
+
+        sleep(LONG_DELAY).await;
+        assert_eq!(fleet.get_claim_state(0), Some(ClaimState::Locked));
+        let successor = start_bare_guest(fleet, 0).await;
+        assert_write_refused(&successor).await;
+        assert_gateway_usable(fleet, &successor).await;
+    });
+}
+
+#[test]
+fn detaches_id_without_force_only_while_it_has_no_connection() {
+    run_by_id(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        assert_command_refused(fleet.detach_volume(None, false).await);
+        assert_command_refused(fleet.attach_volume(1, false).await);
+        assert_eq!(fleet.attach_volume(0, false).await.unwrap(), guest.export_name());
+        guest.get_connection().close_at_proxy(StreamEnd::Close);
+
+        fleet.detach_volume(None, false).await.unwrap();
+
+        assert_write_refused(&guest).await;
+    });
+}
+
+#[test]
+fn refuses_guest_of_bare_name_after_attachment_has_come_and_gone() {
+    run_by_id(async |fleet| {
+        let guest = start_bare_guest(fleet, 0).await;
+        assert_command_refused(fleet.attach_volume(1, false).await);
+        let replacement = fleet.start_writer(1).await;
+
+        close_volume(fleet, &replacement).await;
+
+        assert_write_refused(&guest).await;
+    });
+}
+
+#[test]
+fn fails_either_open_or_unforced_command_that_overlap() {
+    for delay in (0..40).step_by(3).map(Duration::from_millis) {
+        run_with(&[Naming::BareName], &[ListenerKind::Unix], async |fleet| {
+            let volume_id = fleet.get_entry().volume_id;
+            let open = async {
+                sleep(delay).await;
+                fleet.start_guest(0).await
+            };
+
+            let (result, guest) = tokio::join!(biased; fleet.run_command(VolumeCommand::Rename { new_name: "other".into() }), open);
+
+            assert_ne!(result.is_ok(), guest.is_ok(), "result={result:?}, delay={delay:?}");
+            if let Ok(guest) = guest {
+                assert_eq!(fleet.get_entry().volume_id, volume_id);
+                guest.write(0).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn continues_guest_across_snapshots() {
+    run_by_id_and_name(async |fleet| {
+        let guest = fleet.start_guest(0).await.unwrap();
+
+        for snapshot_name in ["first", "second"] {
+            let write = guest.write(0);
+            fleet.create_snapshot(snapshot_name).await.unwrap();
+            write.await.unwrap();
+        }
+        fleet.pause_gateway(0);
+        fleet.create_snapshot("third").await.unwrap();
+        recover(fleet).await;
+
+        guest.write(0).await.unwrap();
+    });
+}

@@ -1,0 +1,13 @@
+//! NBD guests on the production gateway, by attachment ID and by bare name (W1 to W8).
+//!
+//! Besides its own assertions, each test gets the checks of `Fleet::run`.
+
+mod commands;
+mod connections;
+mod failover;
+mod leaderless;
+mod migration;
+mod names;
+mod restarts;
+mod schedules;
+mod support;
