@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """As group_rebuild_keeps_cached_snapshot.py, but the gateway reaches only the nodes, not the controllers.
 
-Expected (B3, C3, C9): after the rebuild, both gateways return one content. --control: no partition.
+Expected (B3, C3, C9): the rebuild is refused and names that gateway. After --force and `loss accept`, both gateways
+return one content. --control: no partition.
 """
 
 import json
@@ -44,7 +45,13 @@ def test_cache():
         for index in range(3):
             cluster.run_qblock("cluster", "start-process", f"node-{index}")
         wait_until(lambda: len(json.loads(cluster.run_qblock("group", "rebuild", "--json", check=False).stdout)["groups"]) == 64)
-        wait_until(lambda: not cluster.run_qblock("group", "rebuild", "--yes", check=False).returncode)
+        if not IS_CONTROL:
+            result = cluster.run_qblock("group", "rebuild", "--yes", check=False)
+            if not result.returncode or '["gateway-1"]' not in result.stderr:
+                return True, f"the rebuild does not wait for gateway-1: {result.stderr}"
+        options = ["--yes"] if IS_CONTROL else ["--yes", "--force"]
+        wait_until(lambda: not cluster.run_qblock("group", "rebuild", *options, check=False).returncode)
+        cluster.run_qblock("loss", "accept", "quickstart", "--yes")
         time.sleep(10)
         counts = [count_new_blocks(guest), count_new_blocks(guest), count_new_blocks(cluster.open_export(0, "desktop"))]
         return counts[0] > counts[2], f"blocks with the newer version, through gateway-1 twice and then gateway-0: {counts}"

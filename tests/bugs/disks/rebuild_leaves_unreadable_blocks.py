@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that `group rebuild` leaves every block readable, with its latest remaining content or zeros.
+"""Checks that `group rebuild` and `loss accept` leave every block with its latest remaining content or zeros.
 
 node-2 misses overwrites while it is down. During its repair, node-0 and node-1 lose their disks.
 The script follows docs/recover.md, and then reads every block, which may be new, old or zeros.
@@ -53,6 +53,7 @@ def run_scenario():
         for _ in range(2):
             print(cluster.run_qblock("group", "rebuild", "--yes"))
             time.sleep(4)
+        print(cluster.run_qblock("loss", "accept", "quickstart", "--yes"))
         status, fsck = cluster.get_status(), json.loads(cluster.run_qblock("fsck", "--json", check=False))
         summary = (
             f"health={status['health']} fsck below_quorum_count={fsck['below_quorum_count']} of {fsck['block_count']}"

@@ -41,6 +41,7 @@ def check_product(is_control):
         for name in REMOVED_NODES:
             cluster.run_qblock("node", "remove", name, "--force")
         cluster.run_qblock("group", "rebuild", "--yes")
+        cluster.run_qblock("loss", "accept", "quickstart", "--yes")
         asyncio.run(write_pages(cluster.ports["gateway-0"], b"2"))
         time.sleep(3)
         for name in [*cluster.list_names("controller"), "gateway-0"]:

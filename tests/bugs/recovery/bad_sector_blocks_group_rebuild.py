@@ -10,6 +10,7 @@ import os
 import struct
 import subprocess
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     BLOCK_BYTES,
     IS_CONTROL,
@@ -73,6 +74,7 @@ def run_test():
                 break
         else:
             return f"one bad sector blocks the rebuild: {result.summary}"
+        accept_losses(cluster)
         for block_index in range(16 * MIB_COUNT):
             if block_index != 100 and handle.pread(BLOCK_BYTES, block_index * BLOCK_BYTES) != create_block(block_index, 1):
                 return f"block_index={block_index} has changed"

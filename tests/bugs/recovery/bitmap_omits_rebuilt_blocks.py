@@ -7,6 +7,7 @@ With --control, the surviving member has missed no write.
 
 import subprocess
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     BLOCK_BYTES,
     IS_CONTROL,
@@ -35,6 +36,7 @@ def run_test():
             raise HarnessError("the groups did not lose their majority")
         if not wait_until(lambda: not cluster.run_command("group", "rebuild", "--yes", check=False).returncode, 30, 2):
             raise HarnessError("`group rebuild` fails")
+        accept_losses(cluster)
         write_generation(handle, 3, 1)
         cluster.run_command("snapshot", "create", "quickstart@current")
         expected = read_generations(cluster.open_volume("quickstart@current"), 4)

@@ -5,6 +5,7 @@ Expected (O19, `node remove --help`): `status` does not call its removal safe, a
 With --control, the node is not removed, and `group rebuild` recovers every block.
 """
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     IS_CONTROL,
     HarnessError,
@@ -43,6 +44,7 @@ def run_test():
                 return "`status` calls the removal of the last copies safe"
             print_progress(cluster.run_command("node", "remove", "node-0", check=False).summary)
         cluster.run_command("group", "rebuild", "--yes")
+        accept_losses(cluster)
         if zero_count := read_generations(cluster.open_volume("quickstart"), 8).count(0):
             return f"{zero_count} of 128 blocks read as zeros after a removal without --force"
     return None

@@ -8,6 +8,7 @@ import signal
 import subprocess
 from collections import Counter
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     BLOCK_BYTES,
     IS_CONTROL,
@@ -44,6 +45,7 @@ def run_test():
                 raise HarnessError("the groups did not lose their majority")
             if not wait_until(lambda: not cluster.run_command("group", "rebuild", "--yes", check=False).returncode, 30):
                 raise HarnessError("`group rebuild` fails")
+            accept_losses(cluster)
             image += export.stdout.read()
             exit_code = export.wait()
         finally:

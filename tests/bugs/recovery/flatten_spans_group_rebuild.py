@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A flatten is running, with one node down, when the two other disks of some groups are lost. `group rebuild` follows.
-The parent has all three copies, so it loses nothing, and after the rebuild the clone reads correctly.
+The parent has all three copies, so it loses nothing, and after `loss accept` the clone reads correctly.
 
 Expected (V10, B3): the flatten changes no read. --control: the flatten is killed and started again after the rebuild.
 --running: the flatten is not paused during the rebuild.
@@ -9,6 +9,7 @@ Expected (V10, B3): the flatten changes no read. --control: the flatten is kille
 import signal
 import sys
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     IS_CONTROL,
     MIB,
@@ -60,6 +61,7 @@ def run_test():
                 raise HarnessError("the groups did not lose their majority")
             if not wait_until(lambda: not cluster.run_command("group", "rebuild", "--yes", check=False).returncode, 30):
                 raise HarnessError("`group rebuild` fails")
+            accept_losses(cluster)
             if "--running" not in sys.argv and count_wrong_blocks(cluster, "desktop"):
                 raise HarnessError("the rebuild itself has changed the clone")
             if IS_CONTROL:

@@ -1,8 +1,10 @@
 """Two nodes return with empty disks that are too small for their groups, and two large nodes are added.
 
-Expected (docs/recover.md): `group rebuild --yes` makes every block readable. --control keeps the quotas.
+Expected (docs/recover.md): `group rebuild --yes` and `loss accept` make every block readable.
+--control keeps the quotas.
 """
 
+from doubtful_blocks import accept_losses
 from local_cluster import IS_CONTROL, LocalCluster, read_generations, run_scenario, wait_until, write_generation
 
 LOST_NODES = ["node-0", "node-1"]
@@ -24,6 +26,7 @@ def run_test():
         for _ in range(3):
             result = cluster.run_command("group", "rebuild", "--yes", check=False)
             if not result.returncode:
+                accept_losses(cluster)
                 generations = set(read_generations(cluster.open_volume("quickstart"), MIB_COUNT))
                 return None if generations == {1} else f"{generations=}"
         return f"the third rebuild failed: {result.summary}"

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """All members of some groups lose their disks, while a running node has read copies of their blocks.
 
-Expected (docs/recover.md): "Each block gets the latest readable version on any remaining disk".
+Expected (docs/recover.md): EIO, and after `loss accept` the latest readable version on any remaining disk.
 With --control, one of the three members keeps its disk.
 """
 
@@ -9,6 +9,7 @@ import re
 import signal
 import time
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import (
     IS_CONTROL,
     HarnessError,
@@ -63,6 +64,9 @@ def run_test():
             raise HarnessError("the groups did not lose their majority")
         time.sleep(4)
         print_progress("group rebuild:", cluster.run_command("group", "rebuild", "--yes").summary)
+        if failure := check_doubtful_blocks(cluster, MIB_COUNT):
+            return failure
+        accept_losses(cluster)
         generations = read_generations(cluster.open_volume("quickstart"), MIB_COUNT)
         if zero_count := sum(generations[index] == 0 for index in cached_indexes):
             cached_bytes = cluster.get_node("node-3")["cached_bytes"]

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """node-0 is down and misses new blocks. While node-3 copies them to replace it, node-1 and node-2 lose their disks.
 
-Expected (docs/recover.md): "Start every node that still has a disk"; "each block gets the latest readable version on
-any remaining disk". With --control, node-0's disk is erased too, which should never give a better result.
+Expected (docs/recover.md): EIO, and after `loss accept` the latest readable version on any remaining disk.
+With --control, node-0's disk is erased too, which should never give a better result.
 """
 
 import time
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import (
     IS_CONTROL,
     MIB,
@@ -53,6 +54,9 @@ def run_test():
         if node["group_count"] or node["used_bytes"] < 8 * MIB:
             raise PreconditionError("the replacement has ended, or node-3 has kept no copies")
         print_progress("group rebuild:", cluster.run_command("group", "rebuild", "--yes").summary)
+        if failure := check_doubtful_blocks(cluster, MIB_COUNT):
+            return failure
+        accept_losses(cluster)
         intact_bytes = sum(read_generations(cluster.open_volume("quickstart"), MIB_COUNT)) << 16
         print_progress(f"intact_bytes={intact_bytes}")
         if intact_bytes < node["used_bytes"]:

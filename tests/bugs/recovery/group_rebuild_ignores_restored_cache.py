@@ -2,13 +2,16 @@
 """A member is down and misses new blocks. Another node has cached copies of them, and returns to an image that
 has those too. The other two members lose their disks.
 
-Expected (O17): `group rebuild` takes the cached copies. With --control, that node is not restored.
+Expected (O17): EIO instead of zeros. A restored node drops its cache, so `loss list` must show no candidate for a block
+that then reads as zeros. With --control, that node is not restored, and its cached copies are the candidates.
 """
 
 import re
 import signal
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import (
+    BLOCK_BYTES,
     IS_CONTROL,
     HarnessError,
     LocalCluster,
@@ -61,9 +64,15 @@ def run_test():
         cluster.run_command("group", "rebuild", "--yes")
         cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
         cluster.start_processes("gateway-0")
+        if failure := check_doubtful_blocks(cluster, 4):
+            return failure
+        ranges = [it for it in cluster.query_json("loss", "list", "quickstart")[0]["ranges"] if it["has_candidate"]]
+        accept_losses(cluster)
         generations = read_generations(cluster.open_volume("quickstart"), 4)
-        if zero_count := sum(generations[index] == 0 for index in cached_indexes):
-            return f"{zero_count} of {len(cached_indexes)} sampled blocks with a cached copy read as zeros"
+        for index in cached_indexes:
+            has_candidate = any(0 <= index * BLOCK_BYTES - it["offset_bytes"] < it["length_bytes"] for it in ranges)
+            if generations[index] != has_candidate or (IS_CONTROL and not has_candidate):
+                return f"block_index={index} has generation={generations[index]} with {has_candidate=}"
     return None
 
 

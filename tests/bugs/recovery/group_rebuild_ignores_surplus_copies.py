@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """All members of the groups lose their disks, while a drained node still has an intact copy of every block.
 
-Expected (docs/recover.md): "Start every node that still has a disk", then "each block gets the latest version on any
-remaining disk". With --control, the node with the intact disk is still a member.
+Expected (docs/recover.md): EIO, and after `loss accept` the latest readable version on any remaining disk.
+With --control, the node with the intact disk is still a member.
 """
 
 from collections import Counter
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import (
     HarnessError,
     IS_CONTROL,
@@ -40,6 +41,9 @@ def run_test():
             raise HarnessError("the groups did not lose their majority")
         time.sleep(2)
         print_progress("group rebuild:", cluster.run_command("group", "rebuild", "--yes").summary)
+        if failure := check_doubtful_blocks(cluster, MIB_COUNT):
+            return failure
+        accept_losses(cluster)
         generations = Counter(read_generations(handle, MIB_COUNT))
         if generations[0]:
             return f"{generations[0]} blocks read as zeros, although node-0 has surplus_bytes={cluster.get_node('node-0')['surplus_bytes']} of their latest version"

@@ -1,11 +1,12 @@
 #!/usr/bin/python3
 """A member is down and misses new blocks. One other member returns to an image that has them, and one loses its disk.
 
-Expected (O17): the rebuild takes those blocks from the image, and does not count them as purged.
+Expected (O17): EIO, and after `loss accept` those blocks of the image.
 """
 
 import signal
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import HarnessError, LocalCluster, read_generations, run_scenario, wait_until, write_generation
 
 
@@ -33,6 +34,9 @@ def run_test():
         if not wait_until(is_ready_for_rebuild, 60):
             raise HarnessError("a node is down, or node-0 is not the only survivor")
         cluster.run_command("group", "rebuild", "--yes")
+        if failure := check_doubtful_blocks(cluster, 8):
+            return failure
+        accept_losses(cluster)
         if zero_count := read_generations(cluster.open_volume("quickstart"), 8).count(0):
             return f"{zero_count} of 128 blocks read as zeros, although the image of node-1 has them"
     return None

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """Two members return to an image from after a purge, and the third loses its disk. A drained node has later blocks.
 
-Expected (O17): the rebuild takes those blocks from the drained node, and does not count them as purged.
+Expected (O17): EIO, and after `loss accept` those blocks of the drained node.
 """
 
 import signal
 import time
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import BLOCK_BYTES, HarnessError, LocalCluster, read_generations, run_scenario, wait_until, write_generation
 
 RESTORED_NODES = ["node-1", "node-2"]
@@ -46,6 +47,9 @@ def run_test():
             raise HarnessError("the groups did not lose all members")
         time.sleep(3)
         cluster.run_command("group", "rebuild", "--yes")
+        if failure := check_doubtful_blocks(cluster, 8):
+            return failure
+        accept_losses(cluster)
         if zero_count := list(read_generations(cluster.open_volume("quickstart"), 8)).count(0):
             return f"{zero_count} of 128 blocks read as zeros, although node-0 has their latest version"
     return None

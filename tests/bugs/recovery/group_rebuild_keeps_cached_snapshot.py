@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A gateway has cached a golden snapshot's blocks, and `group rebuild` then returns them to an earlier version.
 
-Expected (B3, V4, O17): after the rebuild, all gateways return one content, and no read goes back.
+Expected (B3, V4, O17): EIO after the rebuild. After `loss accept`, all gateways return one content, and no read goes back.
 With --zeros, the survivor has missed a discard, and zeros that are written after the rebuild must persist.
 With --control, the gateway is restarted directly after the rebuild, which empties its cache.
 """
@@ -10,6 +10,7 @@ import signal
 import sys
 from collections import Counter
 
+from doubtful_blocks import accept_losses, count_readable_blocks
 from local_cluster import (
     IS_CONTROL,
     MIB,
@@ -68,6 +69,11 @@ def run_test():
             raise HarnessError("the groups did not lose their majority")
         if not wait_until(lambda: not cluster.run_command("group", "rebuild", "--yes", check=False).returncode, 30, 2):
             raise HarnessError("`group rebuild` fails")
+        handle = cluster.open_volume("desktop", 1)
+        if readable_count := count_readable_blocks(handle, 4):
+            return f"gateway-1 reads {readable_count} blocks of the clone before `loss accept`"
+        handle.shutdown()
+        accept_losses(cluster)
         cluster.wait_until_healthy()
         print_progress("rebuilt; fsck:", cluster.run_command("fsck").summary)
         if IS_CONTROL:

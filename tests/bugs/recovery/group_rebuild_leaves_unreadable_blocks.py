@@ -2,10 +2,11 @@
 """Two members lose their disks while the third has the records of missed writes, but not yet their payloads.
 
 One of the two returns with an old disk that holds an intact earlier version of every block.
-Expected (docs/recover.md): after `group rebuild --yes`, "each block gets the latest version on any remaining disk,
-which can be an earlier content or zeros". With --control, the third member finishes its repair first.
+Expected (docs/recover.md): after `group rebuild --yes` and `loss accept`, each block has the latest readable version on
+any remaining disk. With --control, the third member finishes its repair first.
 """
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     HarnessError,
     IS_CONTROL,
@@ -57,6 +58,7 @@ def run_test():
         if not wait_until(lambda: len(cluster.query_json("group", "rebuild")["groups"]) == 16, 20):
             raise HarnessError("the groups did not lose their majority")
         print_progress("group rebuild:", cluster.run_command("group", "rebuild", "--yes").summary)
+        accept_losses(cluster)
         wait_until(lambda: cluster.get_status()["health"] == "ok", 15)
         print_progress("status:", cluster.get_status()["reasons"])
         report = cluster.query_json("fsck")

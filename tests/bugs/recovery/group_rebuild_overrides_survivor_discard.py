@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Blocks are discarded and purged. One member then returns to an earlier image, and another loses its disk.
 
-Expected (O17, docs/recover.md): the third member is intact, has every write, and is known to be later than the image,
-so the blocks stay zeros. With --control, the tombstones are not purged. With --damaged, the image has a
-damaged record table. With --upgrade, QBLOCK_PREVIOUS (0.1.0) runs the cluster until the loss.
+Expected (O17, docs/recover.md): EIO. The third member is intact and has every write, so with --survivor-only the blocks
+are zeros after `loss accept`. With --control, the tombstones are not purged. With --damaged, the image has
+a damaged record table. With --upgrade, QBLOCK_PREVIOUS (0.1.0) runs the cluster until the loss.
 """
 
 import os
@@ -11,6 +11,7 @@ import signal
 import sys
 import time
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import (
     BLOCK_BYTES,
     CONTROLLERS,
@@ -66,7 +67,10 @@ def run_test():
             raise HarnessError(f"survivors={list_survivors()}")
         if not wait_until(lambda: all(node["state"] != "down" for node in cluster.get_status()["nodes"]), 60):
             raise HarnessError("a node is down")
-        cluster.run_command("group", "rebuild", "--yes")
+        cluster.run_command("group", "rebuild", "--yes", "--survivor-only")
+        if failure := check_doubtful_blocks(cluster, 8):
+            return failure
+        accept_losses(cluster)
         if block_count := read_generations(cluster.open_volume("quickstart"), 8).count(1):
             return f"{block_count} of 128 discarded blocks have their first content again, despite an intact member"
     return None

@@ -2,7 +2,8 @@
 """Blocks are discarded after a drain, and their tombstones are purged. The stopped members then return to an image
 that has every write, detect the rollback, and are rebuilt, as docs/recover.md describes.
 
-Expected (O17): the blocks keep their latest content, zeros. With --control, the drained node's disk is erased first.
+Expected (O17): EIO, and zeros after `loss accept`. That needs --zeros only if no member is intact and the drained node
+may not have checked its copies. With --control, the drained node's disk is erased first.
 With --erased, the members get empty disks instead of the image.
 With --survivor, the drained node is down until two members have lost their disks, and the third is intact.
 """
@@ -11,6 +12,7 @@ import signal
 import sys
 import time
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import (
     BLOCK_BYTES,
     IS_CONTROL,
@@ -76,7 +78,10 @@ def run_test():
             restore_members(cluster)
         if not wait_until(lambda: is_ready_for_rebuild(cluster), 60):
             raise HarnessError("a node is down, or the groups did not lose their majority")
-        cluster.run_command("group", "rebuild", "--yes")
+        cluster.run_command("group", "rebuild", "--yes", "--survivor-only")
+        if failure := check_doubtful_blocks(cluster, 8):
+            return failure
+        accept_losses(cluster, *([] if {"--erased", "--survivor"} & set(sys.argv) else ["--zeros"]))
         if block_count := sum(read_generations(cluster.open_volume("quickstart"), 8)):
             return f"{block_count} of 128 discarded blocks have their old content again"
     return None

@@ -2,12 +2,13 @@
 """node-2 is restored from an image that precedes a purged discard. Its next image is taken before it has rejoined the
 groups. It then rejoins. Later node-1 loses its disk, and node-2 is restored from that second image.
 
-Expected (O17): beside the intact member, the discarded blocks stay zeros. With --control, the first image is used again.
+Expected (O17): EIO, and with --survivor-only zeros after `loss accept`. With --control, the first image is used again.
 """
 
 import signal
 import time
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import (
     BLOCK_BYTES,
     IS_CONTROL,
@@ -71,7 +72,10 @@ def run_test():
             raise HarnessError(f"survivors={list_survivors()}")
         if not wait_until(lambda: all(node["state"] != "down" for node in cluster.get_status()["nodes"]), 60):
             raise HarnessError("a node is down")
-        print_progress(cluster.run_command("group", "rebuild", "--yes").summary)
+        print_progress(cluster.run_command("group", "rebuild", "--yes", "--survivor-only").summary)
+        if failure := check_doubtful_blocks(cluster, 4):
+            return failure
+        accept_losses(cluster)
         block_count = sum(map(bool, read_generations(cluster.open_volume("quickstart"), 4)))
         return f"{block_count} of 64 discarded blocks have returned" if block_count else None
 

@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
 """Blocks are discarded while a drained node with surplus copies is down. All three members then lose their disks.
 
-Expected (O17): after `group rebuild`, the blocks are zeros. With --control, the drained node loses its disk too.
+Expected (O17): EIO after `group rebuild`, and zeros after `loss accept --zeros`.
+With --control, the drained node loses its disk too.
 """
 
 import signal
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import (
     IS_CONTROL,
     MIB,
@@ -44,6 +46,9 @@ def run_test():
         if not wait_until(lambda: all(node["state"] != "down" for node in cluster.get_status()["nodes"]), 60):
             raise HarnessError("a node is down")
         cluster.run_command("group", "rebuild", "--yes")
+        if failure := check_doubtful_blocks(cluster, 4):
+            return failure
+        accept_losses(cluster, "--zeros")
         if block_count := sum(read_generations(cluster.open_volume("quickstart"), 4)):
             return f"{block_count} of 64 discarded blocks have their old content again"
     return None

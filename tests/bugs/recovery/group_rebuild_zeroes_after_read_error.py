@@ -10,6 +10,7 @@ import subprocess
 import sys
 from collections import Counter
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     IS_CONTROL,
     HarnessError,
@@ -54,6 +55,7 @@ def run_test():
         cluster.start_processes("node-0")
         time.sleep(8)
         print_progress("repeated:", cluster.run_command("group", "rebuild", "--yes").summary)
+        accept_losses(cluster)
         zero_count = Counter(read_generations(handle, MIB_COUNT))[0]
         if zero_count:
             return (

@@ -7,6 +7,7 @@ Expected (O13): the import fails, or its volume has the whole image.
 import signal
 import subprocess
 
+from doubtful_blocks import accept_losses
 from local_cluster import MIB, HarnessError, LocalCluster, run_scenario, wait_until
 
 # Zeros cause no write, which would fail after the rebuild.
@@ -26,6 +27,7 @@ def run_test():
                 raise HarnessError("the groups did not lose their majority")
             if not wait_until(lambda: not cluster.run_command("group", "rebuild", "--yes", check=False).returncode, 30):
                 raise HarnessError("`group rebuild` fails")
+            accept_losses(cluster)
             process.communicate(IMAGE[-MIB:])
         finally:
             process.kill()

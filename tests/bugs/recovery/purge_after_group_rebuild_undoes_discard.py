@@ -9,6 +9,7 @@ import signal
 import time
 from collections import Counter
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     BLOCK_BYTES,
     IS_CONTROL,
@@ -76,6 +77,7 @@ def run_test():
             raise HarnessError("no group has lost its majority")
         if not wait_until(lambda: not cluster.run_command("group", "rebuild", "--yes", check=False).returncode, 30, 2):
             raise HarnessError("`group rebuild` fails")
+        accept_losses(cluster)
         if IS_CONTROL:
             cluster.kill_processes(*NODES, signal_number=signal.SIGTERM)
             cluster.start_processes(*NODES)

@@ -12,6 +12,7 @@ import sys
 import time
 
 import nbd
+from doubtful_blocks import accept_losses
 from local_cluster import (
     CONTROLLERS,
     IS_CONTROL,
@@ -35,11 +36,15 @@ def run_test():
         time.sleep(2)
         cluster.kill_processes("gateway-1", signal_number=signal.SIGTERM)
         cluster.kill_processes(*REMOVED_NODES)
-        for name in REMOVED_NODES:
-            cluster.run_command("node", "remove", name, "--force")
+        is_current_release = binary == os.environ["QBLOCK"]
+        for names in [REMOVED_NODES] if is_current_release else [[name] for name in REMOVED_NODES]:
+            cluster.run_command("node", "remove", *names, "--force")
+        for _ in REMOVED_NODES:
             cluster.run_command("cluster", "add-node")
         time.sleep(2)
         cluster.run_command("group", "rebuild", "--yes")
+        if is_current_release:
+            accept_losses(cluster)
         cluster.wait_until_healthy()
         if IS_UPGRADE:
             handle.shutdown()

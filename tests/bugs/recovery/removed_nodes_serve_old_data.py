@@ -8,6 +8,7 @@ With --isolated, every node that knows of the removal is down too, and with --wi
 
 import sys
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     CONTROLLERS,
     IS_CONTROL,
@@ -31,11 +32,12 @@ def run_test():
         time.sleep(2)
         cluster.kill_processes("gateway-1", signal_number=signal.SIGTERM)
         cluster.kill_processes(*REMOVED_NODES)
-        for name in REMOVED_NODES:
-            cluster.run_command("node", "remove", name, "--force")
+        cluster.run_command("node", "remove", *REMOVED_NODES, "--force")
+        for _ in REMOVED_NODES:
             cluster.run_command("cluster", "add-node")
         time.sleep(2)
         cluster.run_command("group", "rebuild", "--yes")
+        accept_losses(cluster)
         cluster.wait_until_healthy()
         write_generation(handle, 2, 4)
 

@@ -2,13 +2,14 @@
 """node-2 is drained while it has tombstones. Those blocks are written, node-1 is imaged, and the blocks are discarded
 and purged. node-1 then returns to its image, and node-3 loses its disk. node-2 keeps running.
 
-Expected (O17): the third member is intact and later than the image, so the blocks stay zeros.
+Expected (O17): EIO. The third member is intact, so with --survivor-only the blocks are zeros after `loss accept`.
 With --control, node-2 has payloads instead of tombstones.
 """
 
 import signal
 import time
 
+from doubtful_blocks import accept_losses, check_doubtful_blocks
 from local_cluster import (
     BLOCK_BYTES,
     IS_CONTROL,
@@ -67,7 +68,10 @@ def run_test():
             raise HarnessError(f"survivors={list_survivors()}")
         if not wait_until(lambda: all(node["state"] != "down" for node in cluster.get_status()["nodes"]), 60):
             raise HarnessError("a node is down")
-        print_progress(run("group", "rebuild", "--yes").summary)
+        print_progress(run("group", "rebuild", "--yes", "--survivor-only").summary)
+        if failure := check_doubtful_blocks(cluster, 2):
+            return failure
+        accept_losses(cluster)
         block_count = sum(map(bool, read_generations(cluster.open_volume("quickstart"), 2)))
         return f"{block_count} of 32 discarded blocks have returned, despite an intact member" if block_count else None
 

@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """A guest stays connected during a `group rebuild` that returns its blocks to an earlier content.
 
-Expected (docs/recover.md): the volume works again, so a 4 KiB write succeeds and changes no other byte.
+Expected (docs/recover.md): a 4 KiB write gives EIO. After `loss accept` it succeeds and changes no other byte.
 With --control, the gateway restarts after the rebuild.
 """
 
+from doubtful_blocks import accept_losses
 from local_cluster import (
     BLOCK_BYTES,
     IS_CONTROL,
@@ -31,6 +32,12 @@ def run_test():
         cluster.start_processes("node-0", "node-1", "node-2")
         time.sleep(3)
         print_progress("group rebuild:", cluster.run_command("group", "rebuild", "--yes").summary)
+        try:
+            handle.pwrite(b"z" * 4096, BLOCK_BYTES)
+            return "a 4 KiB write to a doubtful block succeeds before `loss accept`"
+        except nbd.Error as error:
+            assert error.errno == "EIO", error
+        accept_losses(cluster)
         cluster.wait_until_healthy()
         if IS_CONTROL:
             cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
