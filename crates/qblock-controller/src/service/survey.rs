@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use qblock_protocol::message::control::{Connections, HolderAction};
-use qblock_protocol::{AttachEpoch, AttachmentId, Claim, Holder, Role, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, Claim, Holder, Role, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
 use super::HandlerResult;
@@ -19,9 +19,10 @@ impl Leader {
         deadline: Instant,
     ) -> HandlerResult<Survey> {
         let queries = volume.claims.iter().filter(|claim| is_selected(claim)).map(async |claim| {
-            let reply = self.query_connections(&claim.owner, volume.volume_id, deadline).await?;
-            let status = classify_reply(reply, |it| it.claim_ids.contains(&claim.claim_id));
-            HandlerResult::Ok((claim.claim_id, status))
+            HandlerResult::Ok((
+                claim.claim_id,
+                self.query_claim(claim, volume.volume_id, deadline).await?,
+            ))
         });
         let claims = try_join_all(queries).await?.into_iter().collect();
         let silent_holder = volume.holder.clone().filter(|holder| self.is_session_silent(holder));
@@ -39,8 +40,9 @@ impl Leader {
             volume.iter_gateway_names(attachment).map(|name| (attachment.attachment_id, name))
         });
         let queries = keys.map(async |(attachment_id, name)| {
-            let status =
-                self.query_gateway(name, volume.volume_id, attachment_id, deadline).await?;
+            self.wait_for_session_reports(deadline).await?;
+            let is_connected = |it: Connections| it.attachment_ids.contains(&attachment_id);
+            let status = self.query_gateway(name, volume.volume_id, is_connected, deadline).await?;
             HandlerResult::Ok(((attachment_id, name.clone()), status))
         });
         survey.attachments.extend(try_join_all(queries).await?);
@@ -58,19 +60,35 @@ impl Leader {
         Ok(try_join_all(queries).await?.iter().any(Option::is_some))
     }
 
+    /// A claim keeps the session of an ended gateway process until a client returns. The later sessions
+    /// answer for it.
+    async fn query_claim(
+        &self,
+        claim: &Claim,
+        volume_id: VolumeId,
+        deadline: Instant,
+    ) -> HandlerResult<ClientStatus> {
+        let is_connected =
+            |connections: Connections| connections.claim_ids.contains(&claim.claim_id);
+        let reply = self.query_connections(&claim.owner, volume_id, deadline).await?;
+        if reply.is_some() || !claim.is_gateway || self.is_session_connected(&claim.owner) {
+            return Ok(classify_reply(reply, is_connected));
+        }
+        self.query_gateway(&claim.owner.name, volume_id, is_connected, deadline).await
+    }
+
     /// Any session of the gateway can have the connection.
     async fn query_gateway(
         &self,
         gateway_name: &str,
         volume_id: VolumeId,
-        attachment_id: AttachmentId,
+        is_connected: impl Fn(Connections) -> bool,
         deadline: Instant,
     ) -> HandlerResult<ClientStatus> {
-        self.wait_for_session_reports(deadline).await?;
         let sessions = self.list_sessions(gateway_name);
         let queries = sessions.iter().map(|it| self.query_connections(it, volume_id, deadline));
         let statuses: Vec<_> = (try_join_all(queries).await?.into_iter())
-            .map(|reply| classify_reply(reply, |it| it.attachment_ids.contains(&attachment_id)))
+            .map(|reply| classify_reply(reply, &is_connected))
             .collect();
         let machine = self.borrow_machine();
         // A silent session whose connection is closed belongs to an earlier process.

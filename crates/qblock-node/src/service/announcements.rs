@@ -52,15 +52,18 @@ impl Announcements {
     }
 
     /// The end of a connection is no evidence that a client has exited, and a gateway's guests outlive its process.
-    /// The controllers themselves await a gateway that they know.
+    /// The controllers themselves await a gateway that they know, unless it has recorded its stop.
     fn is_valid(&self, connection: &ServerConnection, announcement: &AnnounceOpenVolumes) -> bool {
         if !connection.is_closed() {
             return true;
         }
         let (state, peer) = (self.replica.cluster.state(), connection.peer());
+        let table = &state.gateways().value;
+        let is_awaited =
+            table.names.contains(&peer.name) && !table.stopped_names.contains(&peer.name);
         announcement.is_unreported
             && announcement.targets.keys().any(|&volume_id| !state.is_volume_deleted(volume_id))
             && !state.revocations().contains(peer.role, &peer.name)
-            && !(peer.role == Role::Gateway && state.gateways().value.names.contains(&peer.name))
+            && !(peer.role == Role::Gateway && is_awaited)
     }
 }

@@ -22,6 +22,7 @@ use crate::earlier_release::{
     check_earlier_release_stopped, has_obsolete_files, remove_obsolete_files,
 };
 use crate::export_uri::ServerUri;
+use crate::output::format_table;
 use crate::process_report::ProcessReporter;
 use crate::service::{
     PollingOption, listen_for_termination, open_client_directory, resolve_address,
@@ -36,6 +37,8 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 pub enum Command {
     /// Serve every volume and snapshot over NBD, in the foreground
     Run(RunOptions),
+    /// List the gateways, with their state and version
+    List,
     /// Revoke a gateway's certificate. Other gateways can then take over its volumes
     Remove {
         #[arg(value_parser = parse_label)]
@@ -85,9 +88,26 @@ impl Command {
     pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
         match self {
             Self::Run(run_options) => run_gateway(run_options, options).await,
+            Self::List => print_gateway_list(options).await,
             Self::Remove { name, yes } => revoke_name(options, Role::Gateway, name, yes).await,
         }
     }
+}
+
+async fn print_gateway_list(options: &GlobalOptions) -> Result<()> {
+    let gateways = options.connect_admin()?.fetch_gateways().await?;
+    options.output.print_report(&gateways, |gateways| {
+        let rows = gateways.iter().map(|gateway| {
+            [
+                gateway.name.clone(),
+                gateway.state.to_string(),
+                gateway.version.clone().unwrap_or("-".into()),
+                gateway.open_volume_count.to_string(),
+                gateway.reload_count.to_string(),
+            ]
+        });
+        format_table(["NAME", "STATE", "VERSION", "OPEN VOLUMES", "RELOADS"], rows)
+    })
 }
 
 async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {
