@@ -24,6 +24,8 @@ mod restore;
 mod results;
 mod settings;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod witness_lists;
 
 use std::collections::{BTreeMap, BTreeSet};

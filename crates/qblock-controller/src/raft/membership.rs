@@ -373,3 +373,9 @@ fn create_removal(raft_ids: BTreeSet<RaftId>) -> MembershipChange {
         ChangeMembers::RemoveNodes(raft_ids),
     ])
 }
+
+#[cfg(test)]
+pub(super) fn add_methods(schema: &mut qblock_encoding::schema::Schema) {
+    super::schemas::add_method::<Probe>(schema);
+    super::schemas::add_method::<Join>(schema);
+}

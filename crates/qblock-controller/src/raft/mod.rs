@@ -21,6 +21,8 @@ mod peers;
 mod proposer;
 mod runtime;
 mod runtime_position;
+#[cfg(test)]
+mod schemas;
 mod state_store;
 mod storage;
 #[cfg(test)]

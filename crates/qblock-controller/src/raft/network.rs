@@ -196,3 +196,13 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         Ok(self.call_target(request, CALL_TIMEOUT).await?)
     }
 }
+
+#[cfg(test)]
+pub(super) fn add_methods(schema: &mut qblock_encoding::schema::Schema) {
+    use super::schemas::add_method;
+    add_method::<Envelope<AppendRequest>>(schema);
+    add_method::<Envelope<VoteRequest<TypeConfig>>>(schema);
+    add_method::<Envelope<PreVote>>(schema);
+    add_method::<Envelope<InstallSnapshot>>(schema);
+    add_method::<Envelope<TransferLeader>>(schema);
+}

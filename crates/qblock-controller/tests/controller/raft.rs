@@ -16,6 +16,7 @@ use qblock_protocol::message::control::{
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{Method, Revision, Role};
 use qblock_rpc::{Connection, MemoryNetwork};
+use redb::{ReadableDatabase, ReadableTableMetadata, TableDefinition};
 use tempfile::TempDir;
 use tokio::task::{JoinSet, LocalSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -541,6 +542,31 @@ async fn rewrites_databases_that_are_damaged_while_all_controllers_run() {
         cluster.restart_controllers(|_, _| {}).await;
         assert_eq!(list_ids(&cluster).await, raft_ids);
         cluster.admin.fetch_volume("damaged-name").await;
+    })
+    .await;
+}
+
+/// Each effect holds the volume's whole entry, so these 600 take 26 MB.
+#[tokio::test]
+async fn limits_size_of_log_with_large_effects() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+
+        for index in 0..600 {
+            cluster.admin.create_snapshot("first", &format!("{index:0128}")).await;
+        }
+
+        cluster.wait_for_followers("last").await;
+        for name in CONTROLLER_NAMES {
+            cluster.stop_controller(name).await;
+            let database = redb::Database::open(cluster.get_database_path(name)).unwrap();
+            let definition = TableDefinition::<u64, &[u8]>::new("entries");
+            let entries = database.begin_read().unwrap().open_table(definition).unwrap();
+            let log_bytes = entries.stats().unwrap().stored_bytes();
+            assert!(log_bytes < 13 << 20, "name={name} log_bytes={log_bytes}");
+        }
+        CONTROLLER_NAMES.iter().for_each(|name| cluster.start_controller(name));
+        assert_eq!(cluster.admin.fetch_volume("first").await.snapshots.len(), 600);
     })
     .await;
 }

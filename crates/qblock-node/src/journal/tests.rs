@@ -1,7 +1,9 @@
+use std::path::Path;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use qblock_disk::MemoryDisk;
+use qblock_encoding::schema::Schema;
 use qblock_protocol::message::pending_limit::PendingLimit;
 use qblock_protocol::message::rows::{RowAccount, RowGrant};
 use qblock_protocol::message::session::LogPosition;
@@ -13,10 +15,11 @@ use qblock_store::RecoveryOutcome::{Damaged, Empty, Intact};
 use qblock_store::{LogSequence, Recovery, Store, StoreConfig};
 use tokio::task::LocalSet;
 
-use super::{Change, Journal};
+use super::{Change, Item, Journal};
 use crate::NodeError;
 use crate::membership::MetadataChange;
 use crate::pending_limits::{HeldLimit, IssuedLimit, LimitChange};
+use crate::position_files::RuntimePosition;
 use crate::rows::{HeldGrant, LedgerChange};
 
 const VOLUME_ID: VolumeId = VolumeId::new(7);
@@ -108,6 +111,17 @@ fn recovers_same_contents_from_changes_and_snapshots_of_formats_3_and_4() {
         let floors = [8, 3, 0].map(|index| recovered.get_floor(VOLUME_ID, GroupId::new(index)));
         assert_eq!(floors, [FLOOR, AttachEpoch::ZERO, FLOOR.next()]);
     }
+}
+
+#[test]
+fn stores_journal_and_positions_as_in_golden_schemas() {
+    let (mut journal, mut positions) = (Schema::new(&["StateUpdate"]), Schema::default());
+    journal.add_stored_type::<Item>("item");
+    positions.add_message::<RuntimePosition>("runtime position");
+
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
+    journal.assert_golden_file(&directory.join("journal.schema"));
+    positions.assert_golden_file(&directory.join("positions.schema"));
 }
 
 #[test]

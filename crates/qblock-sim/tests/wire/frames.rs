@@ -32,7 +32,7 @@ fn decodes_same_prefix_of_mutated_stream_for_any_chunk_size() {
         let mut stream = Vec::new();
         for call_id in 0..rng.random_range(1..6) {
             let method = METHODS.choose(rng).unwrap();
-            let body = (method.request.generate_sample)(rng.random()).body.into();
+            let body = (method.request.generate_sample)(rng.random()).into();
             stream.extend(encode_frame(&Frame {
                 kind: FrameKind::Request,
                 method_id: method.id,
@@ -53,7 +53,7 @@ fn decodes_same_prefix_of_mutated_stream_for_any_chunk_size() {
 fn refuses_mutated_body_or_decodes_it_to_valid_message() {
     run_seeds(1000, MAX_DECODING_BYTES, async |rng| {
         for message in METHODS.iter().flat_map(|method| [&method.request, &method.reply]) {
-            let mut body = (message.generate_sample)(rng.random()).body;
+            let mut body = (message.generate_sample)(rng.random());
             (0..rng.random_range(1..4)).for_each(|_| mutate_bytes(rng, &mut body));
 
             if let Some(body) = (message.recode_body)(&body) {

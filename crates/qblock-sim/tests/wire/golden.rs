@@ -1,23 +1,15 @@
-//! The encoding of every request and reply is that of `WIRE_FORMAT_VERSION`.
+//! No method changes its schema, and each is defined once.
 
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
-use qblock_protocol::WIRE_FORMAT_VERSION;
+use qblock_encoding::schema::Schema;
 use qblock_rpc::Refusal;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::methods::METHODS;
-use crate::samples::{Sample, generate_sample};
 
 /// Enough for the samples to reach each variant of the nested enumerations.
 const SAMPLE_COUNT: u64 = 2000;
-const UPDATE_VARIABLE: &str = "QBLOCK_UPDATE_GOLDEN";
-
-fn hash_samples(generate: fn(u64) -> Sample) -> u64 {
-    let samples = (0..SAMPLE_COUNT).map(generate);
-    samples.fold(0, |hash, sample| xxh3_64_with_seed(&sample.body, hash ^ sample.layout_hash))
-}
 
 fn resolve_path(relative_path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(relative_path)
@@ -37,34 +29,22 @@ fn list_defined_ids(path: &Path) -> Vec<u16> {
 }
 
 #[test]
-fn encodes_every_message_as_in_golden_file() {
-    let mut actual = format!("Refusal {:016x}\n", hash_samples(generate_sample::<Refusal>));
+fn encodes_every_message_as_in_golden_schema() {
+    let mut schema = Schema::new(&["StateUpdate"]);
+    schema.add_message::<Refusal>("refusal");
     for method in METHODS {
-        let [request, reply] =
-            [&method.request, &method.reply].map(|message| hash_samples(message.generate_sample));
-        actual +=
-            &format!("{} {} request={request:016x} reply={reply:016x}\n", method.id, method.name);
-    }
-    let path = resolve_path(&format!("tests/wire/golden-v{WIRE_FORMAT_VERSION}.txt"));
-    if env::var_os(UPDATE_VARIABLE).is_some() {
-        fs::write(&path, &actual).unwrap();
+        (method.request.add_to_schema)(&mut schema, &format!("{} request", method.id));
+        (method.reply.add_to_schema)(&mut schema, &format!("{} reply", method.id));
     }
 
-    let expected = fs::read_to_string(&path).unwrap_or_default();
-
-    let changes = Vec::from_iter(actual.lines().filter(|line| !expected.contains(line)));
-    assert!(
-        actual == expected,
-        "the wire format changed: {changes:#?}\nUnless this only renames a field or adds a method, \
-         raise a released WIRE_FORMAT_VERSION. Then run this test with {UPDATE_VARIABLE}=1."
-    );
+    schema.assert_golden_file(&resolve_path("tests/wire/golden.schema"));
 }
 
 #[test]
 fn decodes_every_sample_to_value_with_same_encoding() {
     for method in METHODS {
         for message in [&method.request, &method.reply] {
-            for Sample { body, .. } in (0..SAMPLE_COUNT).map(message.generate_sample) {
+            for body in (0..SAMPLE_COUNT).map(message.generate_sample) {
                 assert!((message.recode_body)(&body) == Some(body), "method={}", method.name);
             }
         }

@@ -42,7 +42,7 @@ fn draw_valid_request(rng: &mut SmallRng, traffic: &Traffic, method: &MethodInfo
         Role::Controller => (role, CONTROLLER_NAME.into()),
         _ => (role, GATEWAY_NAME.into()),
     });
-    Request { sender, receiver, body: (method.request.generate_sample)(rng.random()).body }
+    Request { sender, receiver, body: (method.request.generate_sample)(rng.random()) }
 }
 
 /// Applies up to 16 mutations, and skips those after which the body would not reach the handler.

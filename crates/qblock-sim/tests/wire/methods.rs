@@ -1,14 +1,15 @@
 //! The methods of `qblock-protocol`, without their types.
 
+use qblock_encoding::schema::Schema;
 use qblock_protocol::message::{
     authority, block, change, control, inspect, lag, link, pending_limit, position, relay, repair,
-    rows, session,
+    rows, session, upgrade,
 };
 use qblock_protocol::{Method, Role};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::samples::{Sample, generate_sample};
+use crate::samples::generate_sample;
 
 pub struct MethodInfo {
     pub id: u16,
@@ -20,7 +21,8 @@ pub struct MethodInfo {
 }
 
 pub struct MessageType {
-    pub generate_sample: fn(u64) -> Sample,
+    pub generate_sample: fn(u64) -> Vec<u8>,
+    pub add_to_schema: fn(&mut Schema, &str),
     /// Decodes a body and encodes it again. Returns `None` if it is malformed.
     pub recode_body: fn(&[u8]) -> Option<Vec<u8>>,
 }
@@ -28,6 +30,7 @@ pub struct MessageType {
 const fn describe_type<T: Serialize + DeserializeOwned>() -> MessageType {
     MessageType {
         generate_sample: generate_sample::<T>,
+        add_to_schema: Schema::add_message::<T>,
         recode_body: |body| match postcard::take_from_bytes::<T>(body) {
             Ok((value, [])) => postcard::to_stdvec(&value).ok(),
             _ => None,
@@ -69,6 +72,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
         RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild,
         FetchStoredDeletions;
+    upgrade: GetUpgradeStatus, FinalizeUpgrade;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows, CountFreeRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode,

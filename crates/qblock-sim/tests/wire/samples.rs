@@ -7,29 +7,22 @@ use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _, IntoDeserializer,
     MapAccess, SeqAccess, VariantAccess, Visitor,
 };
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Small integers often name a node, group, volume or epoch that exists.
 const INTEGER_COUNT: u64 = 4;
 const LENGTH_COUNT: u64 = 3;
 const STRINGS: [&str; 4] = ["disk", "node-0", "gateway", "snapshot-0"];
 
-pub struct Sample {
-    pub body: Vec<u8>,
-    /// Hash of the field names, variant names and integer types that the value has visited.
-    pub layout_hash: u64,
-}
-
 /// Returns the encoding of a `T` that depends only on `seed` and the layout of `T`.
-pub fn generate_sample<T: Serialize + DeserializeOwned>(seed: u64) -> Sample {
-    let mut generator = Generator { state: seed, layout_hash: 0, follows_page_mask: false };
+pub fn generate_sample<T: Serialize + DeserializeOwned>(seed: u64) -> Vec<u8> {
+    let mut generator = Generator { state: seed, follows_page_mask: false };
     let value = T::deserialize(&mut generator).expect("the generator supports the type");
-    Sample { body: postcard::to_stdvec(&value).unwrap(), layout_hash: generator.layout_hash }
+    postcard::to_stdvec(&value).unwrap()
 }
 
 struct Generator {
     state: u64,
-    layout_hash: u64,
     /// `Pages` needs one checksum for the one page that each generated mask has.
     follows_page_mask: bool,
 }
@@ -39,18 +32,11 @@ impl Generator {
         (self.state, self.follows_page_mask) = (xxh3_64(&self.state.to_le_bytes()), false);
         self.state % limit
     }
-
-    fn record_names(&mut self, names: &[&str]) {
-        for name in names {
-            self.layout_hash = xxh3_64_with_seed(name.as_bytes(), self.layout_hash);
-        }
-    }
 }
 
 macro_rules! generate_numbers {
     ($($method:ident $visit:ident $number:ty),*) => {$(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-            self.record_names(&[stringify!($number)]);
             visitor.$visit(self.draw_below(INTEGER_COUNT) as $number)
         }
     )*};
@@ -148,7 +134,6 @@ impl<'de> Deserializer<'de> for &mut Generator {
         fields: &[&str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.record_names(fields);
         self.deserialize_tuple(fields.len(), visitor)
     }
 
@@ -158,7 +143,6 @@ impl<'de> Deserializer<'de> for &mut Generator {
         variants: &[&str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.record_names(variants);
         let index = self.draw_below(variants.len() as u64);
         visitor.visit_enum(Variant { generator: self, index })
     }

@@ -1,0 +1,170 @@
+//! A controller that applies only effects must reach the state of the one that ran the commands.
+
+use std::time::Duration;
+
+use qblock_encoding::{decode_value, encode_value};
+use qblock_protocol::message::control::{
+    AdminCommand, Administer, HoldScope, NodeDescription, PoolCommand, Setting, VolumeCommand,
+};
+use qblock_protocol::{
+    AttachEpoch, ClusterVersion, GroupId, HistoryId, Holder, NodeId, Revision, Role, StateUpdate,
+    VolumeEntry,
+};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{AdminRequest, Command, NodeRegistration, Output, StateMachine, Survey};
+
+const NAMES: [&str; 3] = ["a", "b", "c"];
+
+fn list_initial_commands() -> Vec<Command> {
+    let registrations = NAMES.map(|name| {
+        let [name, address, host, rack] = [name; 4].map(String::from);
+        let description = NodeDescription {
+            address,
+            host,
+            rack,
+            quota_bytes: 1 << 30,
+            is_host_default: false,
+            is_rack_default: false,
+        };
+        let request = NodeRegistration { request_id: 1, replaces: None, description };
+        Command::RegisterNode { name, request }
+    });
+    let placement = Command::PlaceGroups(vec![[1, 2, 3].map(NodeId::new)]);
+    [Command::StartHistory(HistoryId::new(1))]
+        .into_iter()
+        .chain(registrations)
+        .chain([placement])
+        .collect()
+}
+
+fn generate_admin_command(rng: &mut SmallRng) -> AdminCommand {
+    let [name, other] = [(); 2].map(|()| String::from(*NAMES.choose(rng).unwrap()));
+    let scope = HoldScope::Rack(name.clone());
+    let command = match rng.random_range(0..14) {
+        0..3 => {
+            let (is_multi_attach, is_incomplete) = (false, false);
+            return AdminCommand::CreateVolume {
+                name,
+                size_bytes: 4096,
+                is_multi_attach,
+                is_incomplete,
+            };
+        }
+        3 => return AdminCommand::CreateHold { scope, duration: Duration::from_secs(60) },
+        4 => return AdminCommand::ReleaseHold { scope },
+        5 => return AdminCommand::ChangeSetting(Setting::ReadCopies(rng.random())),
+        6 => return AdminCommand::Pool { name, command: PoolCommand::Create { quota_bytes: 0 } },
+        7 => return AdminCommand::Revoke { role: Role::Gateway, name },
+        8 => VolumeCommand::CreateSnapshot { snapshot_name: other },
+        9 => {
+            let owner = Holder { name: other.clone(), session_id: 1 };
+            VolumeCommand::CreateTemporarySnapshot { snapshot_name: other, owner }
+        }
+        10 => VolumeCommand::DeleteSnapshot { snapshot_name: other },
+        11 => VolumeCommand::Clone {
+            snapshot_name: name.clone(),
+            clone_name: other,
+            is_multi_attach: false,
+        },
+        _ => VolumeCommand::Delete { is_forced: true },
+    };
+    AdminCommand::Volume { name, command }
+}
+
+fn generate_command(machine: &StateMachine, rng: &mut SmallRng) -> Command {
+    let (state, revision) = (machine.cluster(), machine.cluster().revision());
+    let (name, request_id) = (String::from(*NAMES.choose(rng).unwrap()), rng.random());
+    if machine.check_not_lost().is_err() {
+        if revision.get() % (1 << Revision::BITS_PER_REBUILD) > 0 {
+            return Command::BeginRebuild { request_id, highest_revision: revision };
+        }
+        let update = StateUpdate { revision: revision.next(), ..state.clone().into() };
+        return Command::Restore(Box::new(update.into()));
+    }
+    match rng.random_range(0..100) {
+        0 => Command::CheckRevision { node_name: name, revision: revision.next() },
+        1 => Command::RaiseClusterVersion(ClusterVersion::default()),
+        2..10 => Command::SetGatewayPresence { name, is_present: rng.random() },
+        10..25 => Command::SetDistributedRevision(revision),
+        25..35 => Command::ClearReleasedNames(revision),
+        35..40 => {
+            let groups = vec![(GroupId::ZERO, state.get_group(GroupId::ZERO).unwrap().epoch)];
+            Command::RaiseEpochs { sender: None, groups }
+        }
+        _ => {
+            let stored_fence = state.find_volume(&name).map(|it| (it.volume_id, AttachEpoch::MAX));
+            let command = generate_admin_command(rng);
+            let request = Administer { stored_fence, ..Administer::new(request_id, command) };
+            let request = AdminRequest { request, unix_seconds: 1000, survey: Survey::default() };
+            Command::AdministerAs { author_name: "admin".into(), request }
+        }
+    }
+}
+
+/// Returns the stored state, and what its indexes answer.
+fn describe_machine(machine: &StateMachine) -> impl PartialEq + use<> {
+    let state = machine.state();
+    let volumes = NAMES.map(|name| {
+        let volume = state.find_volume(name)?;
+        Some((volume.volume_id, state.iter_clones(volume.volume_id).count()))
+    });
+    let counts = (state.catalog_entry_count(), state.iter_volumes_with_intents().count());
+    let sizes = (state.estimate_encoded_bytes(), state.get_group_count(NodeId::new(1)));
+    (encode_value(machine), volumes, counts, sizes)
+}
+
+fn copy_effect(leader: &mut StateMachine, follower: &mut StateMachine) {
+    let bytes = encode_value(&leader.take_effect(follower));
+    follower.apply_effect(decode_value(&bytes).unwrap());
+}
+
+#[test]
+fn reaches_leader_state_from_effects_and_from_snapshot() {
+    let (mut rebuild_count, mut deletion_count) = (0, 0);
+    for seed in 0..20 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (mut leader, mut follower) = (StateMachine::default(), StateMachine::default());
+        let mut initial_commands = list_initial_commands().into_iter();
+        for step in 0..100 {
+            let mut client_state = follower.cluster().clone();
+            leader.start_recording();
+            for _ in 0..rng.random_range(1..4) {
+                let command = initial_commands.next();
+                let command = command.unwrap_or_else(|| generate_command(&leader, &mut rng));
+                let result = leader.apply_command(command);
+                rebuild_count += usize::from(matches!(result, Ok(Output::Revision(_))));
+            }
+
+            copy_effect(&mut leader, &mut follower);
+
+            let restarted = decode_value(&encode_value(&follower)).unwrap();
+            for machine in [&follower, &restarted] {
+                assert!(
+                    describe_machine(machine) == describe_machine(&leader),
+                    "seed={seed} step={step}"
+                );
+            }
+            if let Some(update) = follower.state().create_recent_update(client_state.revision()) {
+                deletion_count += usize::from(update.deleted_volumes.is_some());
+                client_state.merge(update);
+                assert_eq!(client_state, *leader.cluster(), "seed={seed} step={step}");
+            }
+        }
+    }
+    assert!(rebuild_count > 0 && deletion_count > 0, "{rebuild_count} {deletion_count}");
+}
+
+#[test]
+fn applies_effect_that_no_command_of_this_build_has() {
+    let (mut leader, mut follower) = (StateMachine::default(), StateMachine::default());
+    let volume = VolumeEntry { name: "name with @".into(), ..VolumeEntry::default() };
+    leader.start_recording();
+    leader.state.publish_volumes([volume.clone()]);
+
+    copy_effect(&mut leader, &mut follower);
+
+    assert!(follower.state().find_volume(&volume.name).is_some());
+}
