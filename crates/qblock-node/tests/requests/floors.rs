@@ -28,6 +28,9 @@ fn excludes_missed_write_from_floor_and_keeps_floor_across_power_loss() {
             cluster.send_accept(index, Admission::Unreserved, &proposal).await.unwrap();
         }
         detach_uncleanly(cluster).await;
+        // Without its mark, node 1 would resolve the record and so raise its ballot on node 0.
+        let is_marked = || cluster.node(1).store().get_committed_record(proposal.key).is_some();
+        wait_until(is_marked).await;
         cluster.stop_node(2);
 
         raise_floor(cluster).await.unwrap();

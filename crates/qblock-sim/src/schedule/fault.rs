@@ -29,6 +29,7 @@ const METHOD_IDS: &[u16] = &[
     pending_limit::SetPendingLimit::ID,
     session::PushState::ID,
     session::PushSignedState::ID,
+    session::StoreFence::ID,
     control::Heartbeat::ID,
     control::PollSession::ID,
     control::Attach::ID,

@@ -15,7 +15,9 @@ use qblock_protocol::message::position::StorePositions;
 use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
 use qblock_protocol::timeouts::{PENDING_TIMEOUT, SILENT_MEMBER_TIMEOUT};
 use qblock_protocol::{Ballot, BlockKey, BlockState, GroupId, Method, QUORUM_SIZE};
-use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId, wait_until};
+use qblock_sim::{
+    Cluster, ClusterOptions, Message, NetworkConditions, RuleAction, RuleId, wait_until,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::{
@@ -23,6 +25,7 @@ use crate::support::{
     generate_data, get_head_key, measure_duration, open_as, record_requests, run_scenario,
     write_data,
 };
+use crate::write_back::raise_credit_window;
 
 /// Shorter than any timeout after which a client continues without a reply.
 const HOLD_DURATION: Duration = Duration::from_millis(500);
@@ -76,8 +79,10 @@ impl Fixture<'_> {
         .await;
     }
 
+    /// Counts the voters that have a commit mark for a later write than the first.
     fn count_marked_voters(&self) -> usize {
-        self.voters.iter().filter(|name| self.get_state(name).is_committed).count()
+        let states = self.voters.iter().map(|name| self.get_state(name));
+        states.filter(|state| state.is_committed && state.record.version.sequence > 1).count()
     }
 
     fn stop_third_member(&self) {
@@ -110,10 +115,10 @@ impl Fixture<'_> {
     async fn abandon_write(&self, names: &[String]) {
         let (network, recipients) = (self.cluster.network(), names.to_vec());
         network.add_rule(RuleAction::Drop, move |message| {
-            message.is_to("first")
+            message.is_to("first") && message.is_reply::<Accept>()
                 || message.is_from("first")
-                    && !(message.is_request::<Accept>()
-                        && recipients.iter().any(|name| message.is_to(name)))
+                    && message.is_request::<Accept>()
+                    && !recipients.iter().any(|name| message.is_to(name))
         });
         let wait_for_votes = async {
             for name in names {
@@ -156,6 +161,10 @@ async fn assert_pending(operation: Pin<&mut impl Future>) {
 #[test]
 fn acknowledges_healthy_write_after_one_round_trip_to_members() {
     run_fixture(async |Fixture { cluster, volume, .. }| {
+        cluster.network().set_conditions(NetworkConditions {
+            latency_milliseconds: 1..=1,
+            ..Default::default()
+        });
         let positions = record_requests::<StorePositions>(cluster);
         let accepts = record_requests::<Accept>(cluster);
         cluster.list_controller_names().iter().for_each(|name| cluster.pause_process(name));
@@ -373,11 +382,14 @@ fn completes_write_on_later_voters_if_voter_pauses_during_change() {
 fn completes_write_on_current_members_if_both_voters_leave() {
     run_fixture(async |fixture @ Fixture { cluster, volume, voters, third, .. }| {
         let (network, earlier_ballot) = (cluster.network(), fixture.get_state(third).ballot);
-        let (names, third) = (voters.clone(), third.clone());
+        let members =
+            voters.each_ref().map(|it| cluster.get_node(it).unwrap().get_member().unwrap());
+        let third = third.clone();
         network.add_rule(RuleAction::Drop, move |message| {
             let is_third_vote = message.is_to(&third) && message.is_request::<Accept>();
-            let is_position = message.is_request::<StorePositions>()
-                && names.iter().any(|name| message.is_to(name));
+            let is_position = message.decode_request::<StorePositions>().is_some_and(|request| {
+                request.positions.iter().any(|position| members.contains(&position.member))
+            });
             message.is_from("first") && (is_third_vote || is_position)
         });
         let positions = network.wait_for_message(Message::is_request::<StorePositions>);
@@ -422,6 +434,8 @@ fn completes_write_whose_ballot_reader_raises_before_its_certificate() {
 fn marks_no_block_of_retried_write_before_its_certificate() {
     run_fixture(async |fixture @ Fixture { cluster, client, volume, voters, key, .. }| {
         fixture.stop_third_member();
+        // With credits, the next write sends its accepts at once.
+        raise_credit_window(volume).await;
         let ballot = fixture.get_state(&voters[0]).ballot;
         let next_ballot = Ballot { sequence: ballot.sequence + 1, ..ballot };
         client.cluster().resolve_block(*key, next_ballot, None).await.unwrap();

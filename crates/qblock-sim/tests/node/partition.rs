@@ -6,7 +6,7 @@ use std::time::Duration;
 use qblock_client::admin::AdminError;
 use qblock_protocol::message::change::VoteOnChanges;
 use qblock_protocol::message::control::{Heartbeat, NodeCommand, VolumeCommand};
-use qblock_protocol::message::session::PushState;
+use qblock_protocol::message::session::{PushState, StoreFence};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
@@ -155,7 +155,11 @@ fn reads_block_after_revert_that_only_gateway_knows() {
         cluster.network().add_rule(RuleAction::Drop, Message::is_reply::<Heartbeat>);
         // The fence that precedes the revert is delivered.
         cluster.network().add_rule(RuleAction::Drop, |message| {
-            let push = message.decode_request::<PushState>().filter(|_| !message.is_from(READER));
+            let fence = message.decode_request::<StoreFence>().map(|fence| fence.0);
+            let push = message
+                .decode_request::<PushState>()
+                .or(fence)
+                .filter(|_| !message.is_from(READER));
             push.is_some_and(|push| push.update.volumes.iter().any(|it| !it.branches.is_empty()))
         });
         let command = VolumeCommand::Revert { snapshot_name: "base".into(), is_forced: false };
