@@ -6,6 +6,7 @@ use qblock::launcher::Signal;
 use qblock_nbd::ClientError;
 use serde_json::{Value, json};
 
+use crate::monitoring::wait_for_metrics;
 use crate::support::{MIB, TestCluster, TestVolume, generate_data, wait_until};
 
 const BLOCK: usize = 64 << 10;
@@ -33,8 +34,8 @@ fn lose_writes(prepare: impl FnOnce(&TestCluster)) -> (TestCluster, TestVolume) 
 /// Steps 1 to 3 of "Loss of a group's majority". `node-2` does not return.
 fn prepare_rebuild(cluster: &TestCluster) {
     ["node-0", "node-1"].iter().for_each(|name| cluster.start_process(name));
-    cluster.run("node remove node-2 --force");
     cluster.run("cluster add-node");
+    cluster.run("node remove node-2 --force");
     let read_report = || {
         let output = cluster.create_command("group rebuild --json").output().unwrap();
         serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()
@@ -71,6 +72,7 @@ fn recovers_volume_by_overwrite_and_acceptance_after_loss_of_two_disks() {
     let status = cluster.wait_for_health("degraded");
     assert_eq!(status["volumes_with_losses"], json!(["disk"]));
     assert!(status["reasons"].to_string().contains("qblock loss list"), "status={status}");
+    wait_for_metrics(&cluster, &["qblock_volumes_with_losses 1.0"]);
     assert_io_error(volume.read(0, 4096));
     assert_io_error(cluster.open_volume(1, "disk").read(MIB, 4096));
     assert_io_error(volume.write(0, &generate_data(3, 4096)));
@@ -88,6 +90,7 @@ fn recovers_volume_by_overwrite_and_acceptance_after_loss_of_two_disks() {
     volume.assert_content(BLOCK, &generate_data(1, MIB)[BLOCK..]);
     volume.assert_content(MIB, &[0; MIB]);
     cluster.wait_for_health("ok");
+    wait_for_metrics(&cluster, &["qblock_volumes_with_losses 0.0"]);
     assert!(cluster.run("loss accept disk --yes").contains("no losses"));
 }
 

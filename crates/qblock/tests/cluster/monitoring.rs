@@ -31,7 +31,7 @@ fn send_request(cluster: &TestCluster, method_and_path: &str, host: &str) -> Str
 }
 
 #[track_caller]
-fn wait_for_metrics(cluster: &TestCluster, expected_lines: &[&str]) {
+pub fn wait_for_metrics(cluster: &TestCluster, expected_lines: &[&str]) {
     wait_until(
         || send_request(cluster, "GET /metrics", "localhost"),
         |metrics| {
