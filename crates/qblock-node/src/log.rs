@@ -56,9 +56,9 @@ impl DurableLog {
         &self.position_files
     }
 
-    /// Must precede each vote that depends on `sequence`.
-    pub fn record_vote(&self, sequence: LogSequence) {
-        self.voted_sequence.update(|voted| voted.max(sequence.get()));
+    /// Must precede each vote. The holders and the witness file soon cover `sequence`.
+    pub fn record_vote(&self, sequence: u64) {
+        self.voted_sequence.update(|voted| voted.max(sequence));
         self.update_runtime_file();
     }
 

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use crate::cluster_restore::start_restored_history;
 use crate::disk_watchdog::serve_while_disk_works;
 use crate::journal::Journal;
+use crate::membership::MetadataChange;
 use crate::replica::Replica;
 use crate::wiring::Subsystems;
 use crate::{NodeConfig, NodeCounters, NodeError, heartbeat, membership};
@@ -124,6 +125,13 @@ impl Node {
     /// Has the effect of `qblock node confirm`. Returns `false` if the node has no incarnation.
     pub fn confirm_start(&self) -> bool {
         membership::confirm_for_operator(&self.replica)
+    }
+
+    /// Durably leaves the journal as a conversion does, for tests: the next start adopts its
+    /// partners' latest records. A confirmed node undoes that within a heartbeat interval.
+    pub async fn record_uncertified_votes(&self) {
+        self.replica.journal.append_metadata(MetadataChange::SetUncertifiedVotes(true));
+        self.replica.log.wait_until_metadata_durable().await;
     }
 
     /// Returns what this node stores as a partner or witness of `node_id`.

@@ -151,7 +151,7 @@ impl Voter {
     pub async fn cast_vote<T>(&self, sequence: LogSequence, value: T) -> Vote<T> {
         let sequence = self.log.include_metadata(sequence).await;
         self.log.wait_for_sequence(sequence).await;
-        self.log.record_vote(sequence);
+        self.log.record_vote(sequence.get());
         let position = self.identity.get_position();
         assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
         Vote { position, witness_ids: self.get_witness_ids(), value }

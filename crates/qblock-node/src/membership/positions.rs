@@ -51,6 +51,8 @@ pub(super) async fn handle_store_positions(
     let stored =
         || positions.iter().zip(&results).filter_map(|(it, &is_stored)| is_stored.then_some(it));
     let own_sequence = stored().filter(|it| is_own(it)).map(|it| it.position.sequence).max();
+    // A read does not wait for silent witnesses, so the background reports complete its certificate.
+    replica.log.record_vote(own_sequence.unwrap_or(0));
     let sync_file = async {
         let sequence = own_sequence.filter(|_| guard!("R9.voter-syncs-witness-file"));
         replica.log.position_files().sync_witness_file(sequence.unwrap_or(0)).await

@@ -80,7 +80,7 @@ async fn read_blocks(
     if let Some(read_bytes) = read_bytes {
         replica.activity.record_read(volume_id, read_bytes);
     }
-    Ok(PendingVote::new(sequence, reply, read_bytes.map(|_| start_time)))
+    Ok(PendingVote::from_query(sequence, reply, read_bytes.map(|_| start_time)))
 }
 
 /// The blocks of a deleted snapshot may be dropped, and must not be reported as holes.

@@ -25,13 +25,19 @@ pub(super) struct PendingVote<T> {
     value: T,
     /// Set if the request's latency is one to which background transfers yield.
     arrival_time: Option<Instant>,
+    /// Set if the handler has changed nothing, so that the node has no new position to report.
+    is_query: bool,
 }
 
 pub(super) type PendingResult<T> = Result<PendingVote<T>, VoteError>;
 
 impl<T> PendingVote<T> {
     pub fn new(sequence: LogSequence, value: T, arrival_time: Option<Instant>) -> Self {
-        Self { sequence, value, arrival_time }
+        Self { sequence, value, arrival_time, is_query: false }
+    }
+
+    pub fn from_query(sequence: LogSequence, value: T, arrival_time: Option<Instant>) -> Self {
+        Self { sequence, value, arrival_time, is_query: true }
     }
 }
 
@@ -89,12 +95,17 @@ impl VoteQueue {
         M: Method<Reply = VoteResult<T>>,
         T: 'static,
     {
-        let PendingVote { sequence, value, arrival_time } = vote;
+        let PendingVote { sequence, value, arrival_time, is_query } = vote;
         let sequence = self.replica.log.include_metadata(sequence).await;
         let send_vote = move |position, witness_ids| {
             responder.send_reply(&Ok(Vote { position, witness_ids, value }))
         };
-        let vote = PendingVote::<SendVote>::new(sequence, Box::new(send_vote), arrival_time);
+        let vote = PendingVote::<SendVote> {
+            sequence,
+            value: Box::new(send_vote),
+            arrival_time,
+            is_query,
+        };
         let position = self.replica.identity.get_position();
         if sequence.get() <= position.sequence {
             self.send_vote(vote, position);
@@ -127,11 +138,11 @@ impl VoteQueue {
     }
 
     fn send_vote(&self, vote: PendingVote<SendVote>, position: LogPosition) {
-        let PendingVote { sequence, value: send_vote, arrival_time } = vote;
+        let PendingVote { sequence, value: send_vote, arrival_time, is_query } = vote;
         assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
         // Nothing is reported after a failure of the store, which stops the node.
         if self.replica.store.get_failure().is_none() {
-            self.replica.log.record_vote(sequence);
+            self.replica.log.record_vote(if is_query { 0 } else { sequence.get() });
             send_vote(position, self.replica.voter.get_witness_ids());
         }
         if let Some(time) = arrival_time {

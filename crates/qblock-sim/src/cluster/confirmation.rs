@@ -8,7 +8,8 @@ use qblock_protocol::NodeId;
 use tokio::time::{Instant, sleep};
 
 use super::host::Host;
-use super::{Cluster, RunningNode};
+use super::{Cluster, RunningNode, STARTUP_TIMEOUT};
+use crate::wait_until;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Time for which a node waits before the operator confirms it.
@@ -29,6 +30,15 @@ impl Cluster {
             let rollback_count = node.get_counters().detected_rollbacks;
             assert_eq!(rollback_count, 0, "R9: {name} was retired without a rollback");
         }
+    }
+
+    /// Has the effect of `qblock node confirm` as soon as the node has recovered.
+    pub async fn confirm_node(&self, name: &str) {
+        let confirm_start = || self.get_node(name).is_some_and(|node| node.confirm_start());
+        wait_until(STARTUP_TIMEOUT, || {
+            confirm_start().then_some(()).ok_or(format!("{name} is down"))
+        })
+        .await;
     }
 
     /// Acts as the operator: confirms each node that waits for the reasons which R9 lists, unless its

@@ -51,6 +51,7 @@ fn reads_overwrites_discards_and_restarts_until_returning_member_permits_purge()
         cluster.end_attachment(VOLUME).await;
         cluster.cut_power("node-0");
         cluster.start_process("node-0");
+        cluster.confirm_node("node-0").await;
 
         assert_live_values(&cluster, &values).await;
         let discarded = cluster.read(READER, VOLUME, 0..200 * PAGES_PER_BLOCK as u64).await;

@@ -3,14 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_disk::DiskSnapshot;
 use qblock_protocol::message::block::Commit;
 use qblock_protocol::message::change::{DecisionBallot, VoteOnChanges};
 use qblock_protocol::message::position::ReportPosition;
 use qblock_protocol::message::session::Hello;
 use qblock_protocol::{BLOCK_BYTES, Member};
-use qblock_quorum::ClusterConfig;
-use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, MachineImage, Message, RuleAction};
 use qblock_store::{DATA_FILE_NAME, TABLE_FILE_NAME};
 use tokio::time::sleep;
 
@@ -21,20 +19,20 @@ use crate::support::{
 
 const BLOCK_COUNT: u64 = 8;
 
-/// Writes `BLOCK_COUNT` blocks, snapshots the first member's disk, and overwrites block 0.
-async fn write_around_snapshot(cluster: &Cluster) -> (Roles, DiskSnapshot, u64) {
+/// Writes `BLOCK_COUNT` blocks, takes an image of the first member, and overwrites block 0.
+async fn write_around_image(cluster: &Cluster) -> (Roles, MachineImage, u64) {
     let roles = create_volume_and_assign_roles(cluster).await;
     for block_index in 0..BLOCK_COUNT {
         write_block(cluster, block_index).await;
     }
     cluster.wait_until_healed().await;
     sleep(Duration::from_secs(3)).await;
-    let snapshot = cluster.get_disk(&roles.first).take_snapshot();
+    let image = cluster.take_machine_image(&roles.first);
     cluster.pause_process(&roles.leaving);
     let value = write_block(cluster, 0).await;
     cluster.resume_process(&roles.leaving);
     sleep(Duration::from_secs(3)).await;
-    (roles, snapshot, value)
+    (roles, image, value)
 }
 
 fn get_member(cluster: &Cluster, name: &str) -> Member {
@@ -56,9 +54,9 @@ async fn assert_rejoin_succeeds(cluster: &Rc<Cluster>, name: &str, old_member: M
 #[test]
 fn rolled_back_node_rejoins_and_copies_only_lost_block() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
-        let (roles, snapshot, value) = write_around_snapshot(&cluster).await;
+        let (roles, image, value) = write_around_image(&cluster).await;
 
-        cluster.roll_back_disk(&roles.first, &snapshot);
+        cluster.restore_machine(&roles.first, &image);
 
         assert_rejoin_succeeds(&cluster, &roles.first, get_member(&cluster, &roles.first)).await;
         assert_eq!(sum_counters(&cluster, "received_bytes"), BLOCK_BYTES as u64);
@@ -70,9 +68,9 @@ fn rolled_back_node_rejoins_and_copies_only_lost_block() {
 #[test]
 fn detects_rollback_from_stored_partner_witness_without_controllers_or_gateways() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
-        let (roles, snapshot, _) = write_around_snapshot(&cluster).await;
+        let (roles, image, _) = write_around_image(&cluster).await;
         cluster.list_process_names().iter().for_each(|name| cluster.cut_power(name));
-        cluster.roll_back_disk(&roles.first, &snapshot);
+        cluster.restore_machine(&roles.first, &image);
 
         cluster.start_process(&roles.first);
         sleep(OBSERVATION_PERIOD).await;
@@ -91,30 +89,15 @@ fn detects_rollback_from_stored_partner_witness_without_controllers_or_gateways(
 }
 
 #[test]
-fn detects_rollback_from_controller_witness_without_partners_or_gateways() {
-    Cluster::run(ClusterOptions::default(), async |cluster| {
-        let (roles, snapshot, _) = write_around_snapshot(&cluster).await;
-        for name in [WRITER, READER, &roles.second, &roles.leaving] {
-            cluster.kill_process(name);
-        }
-
-        cluster.roll_back_disk(&roles.first, &snapshot);
-        cluster.start_process(&roles.first);
-
-        wait_until_true(|| sum_counters(&cluster, "detected_rollbacks") == 1).await;
-    });
-}
-
-#[test]
 fn detects_rollback_from_hello_of_gateway_without_partners_or_controllers() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
-        let (roles, snapshot, _) = write_around_snapshot(&cluster).await;
+        let (roles, image, _) = write_around_image(&cluster).await;
         kill_controllers(&cluster);
         cluster.network().add_rule(RuleAction::Drop, |message| {
             message.is_request::<ReportPosition>()
                 || (message.is_request::<Hello>() && !message.is_from(WRITER))
         });
-        cluster.roll_back_disk(&roles.first, &snapshot);
+        cluster.restore_machine(&roles.first, &image);
         cluster.start_process(&roles.first);
         wait_until_true(|| cluster.get_node(&roles.first).is_some()).await;
         sleep(Duration::from_secs(1)).await;
@@ -126,17 +109,16 @@ fn detects_rollback_from_hello_of_gateway_without_partners_or_controllers() {
 }
 
 #[test]
-fn detects_rollback_from_witness_in_commit_mark_while_gateway_is_paused() {
+fn detects_rollback_from_certificate_while_gateway_is_paused() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
-        let (roles, ..) = write_around_snapshot(&cluster).await;
-        let snapshot = cluster.get_disk(&roles.first).take_snapshot();
+        let (roles, ..) = write_around_image(&cluster).await;
+        let image = cluster.take_machine_image(&roles.first);
         kill_controllers(&cluster);
         cluster.pause_process(&roles.leaving);
         write_block(&cluster, 0).await;
-        sleep(2 * ClusterConfig::default().commit_delay).await;
         cluster.pause_process(WRITER);
 
-        cluster.roll_back_disk(&roles.first, &snapshot);
+        cluster.restore_machine(&roles.first, &image);
         cluster.start_process(&roles.first);
 
         wait_until_true(|| sum_counters(&cluster, "detected_rollbacks") == 1).await;
@@ -146,13 +128,13 @@ fn detects_rollback_from_witness_in_commit_mark_while_gateway_is_paused() {
 #[test]
 fn node_rejoins_again_after_its_rollback_is_undone() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
-        let (roles, older_snapshot, _) = write_around_snapshot(&cluster).await;
-        let newer_snapshot = cluster.get_disk(&roles.first).take_snapshot();
-        cluster.roll_back_disk(&roles.first, &older_snapshot);
+        let (roles, older_image, _) = write_around_image(&cluster).await;
+        let newer_image = cluster.take_machine_image(&roles.first);
+        cluster.restore_machine(&roles.first, &older_image);
         assert_rejoin_succeeds(&cluster, &roles.first, get_member(&cluster, &roles.first)).await;
         let value = write_block(&cluster, 0).await;
 
-        cluster.roll_back_disk(&roles.first, &newer_snapshot);
+        cluster.restore_machine(&roles.first, &newer_image);
 
         assert_rejoin_succeeds(&cluster, &roles.first, get_member(&cluster, &roles.first)).await;
         cluster.cut_power(&roles.second);
@@ -163,7 +145,7 @@ fn node_rejoins_again_after_its_rollback_is_undone() {
 #[test]
 fn wiped_node_does_not_vote_after_its_rejoin_aborts() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
-        let (roles, _, value) = write_around_snapshot(&cluster).await;
+        let (roles, _, value) = write_around_image(&cluster).await;
         let old_member = get_member(&cluster, &roles.first);
         cluster.network().add_rule(RuleAction::Drop, |message| {
             let request = message.decode_request::<VoteOnChanges>();
@@ -207,7 +189,7 @@ fn node_with_unreadable_record_table_or_log_rejoins() {
 
 fn check_rejoin_after_damage(damage_disk: impl Fn(&Cluster, &str)) {
     Cluster::run(ClusterOptions::default(), async |cluster| {
-        let (roles, _, value) = write_around_snapshot(&cluster).await;
+        let (roles, _, value) = write_around_image(&cluster).await;
         // These patches wrap the log, which moves the records of the other blocks to the table.
         for _ in 0..200 {
             write_block(&cluster, 1).await;
@@ -231,6 +213,8 @@ fn two_members_vote_after_power_cut_with_pending_records_and_no_controllers() {
 
         cluster.list_process_names().iter().for_each(|name| cluster.cut_power(name));
         [&roles.first, &roles.second, READER].iter().for_each(|name| cluster.start_process(name));
+        cluster.confirm_node(&roles.first).await;
+        cluster.confirm_node(&roles.second).await;
 
         assert_eq!(read_block(&cluster, READER, 0).await, value);
         assert_eq!(sum_counters(&cluster, "detected_rollbacks"), 0);

@@ -1,39 +1,635 @@
 //! What a restarted, rebooted or restored node needs before it votes (R9).
 
+use std::cell::Cell;
 use std::rc::Rc;
+use std::slice;
+use std::time::Duration;
 
-use qblock_sim::{Cluster, ClusterOptions};
-use tokio::time::sleep;
+use qblock_client::admin::{Health, NodeState};
+use qblock_protocol::message::block::Prepare;
+use qblock_protocol::message::change::{ListRecentEntries, VoteOnChanges};
+use qblock_protocol::message::control::{BeginChanges, Heartbeat, RegisterNode};
+use qblock_protocol::message::position::{ConfirmStart, ReportPosition, StorePositions};
+use qblock_protocol::message::repair::{CompareDigests, ReportMissed};
+use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::{Method, NodeId};
+use qblock_sim::{Cluster, ClusterOptions, MachineImage, Message, RuleAction, RuleId};
+use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    GROUP_ID, OBSERVATION_PERIOD, READER, create_volume_and_assign_roles, read_block, sum_counters,
-    wait_until_true, write_block,
+    GROUP_ID, OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles,
+    drain_node, drop_requests, get_first_page, kill_controllers, list_states, read_block,
+    sum_counters, wait_until_member, wait_until_true, write_block,
 };
 
-fn start_processes_except(cluster: &Rc<Cluster>, excluded_name: &str) {
+/// Longer than the interval of the background reports.
+const REPORT_PERIOD: Duration = Duration::from_secs(3);
+
+/// With three nodes there are no witnesses. With nine, none is a member and three nodes are spare.
+fn create_options(node_count: usize) -> ClusterOptions {
+    let node_slot_counts = vec![200; node_count];
+    ClusterOptions { node_slot_counts, rack_count: node_count, ..ClusterOptions::default() }
+}
+
+/// The members of the only group, after a first write that all of them hold.
+struct Members {
+    /// The node that a test restarts, reboots or restores.
+    subject: String,
+    /// Shares a write with two votes with `subject`.
+    holder: String,
+    /// Misses that write.
+    third: String,
+    value: u64,
+    /// The machine of `subject`.
+    image: MachineImage,
+}
+
+async fn write_first_value(cluster: &Cluster) -> Members {
+    cluster.create_volume(VOLUME, false).await.unwrap();
+    let [subject, holder, third] = cluster.list_member_names(GROUP_ID);
+    let value = write_block(cluster, 0).await;
+    cluster.wait_until_healed().await;
+    sleep(REPORT_PERIOD).await;
+    Members { image: cluster.take_machine_image(&subject), subject, holder, third, value }
+}
+
+/// Returns a value whose certificate alone shows the vote of the subject.
+async fn write_with_two_votes(cluster: &Cluster, members: &Members) -> u64 {
+    drop_all_requests::<ReportPosition>(cluster);
+    cluster.kill_process(&members.third);
+    write_block(cluster, 0).await
+}
+
+fn drop_all_requests<M: Method>(cluster: &Cluster) -> RuleId {
+    cluster.network().add_rule(RuleAction::Drop, Message::is_request::<M>)
+}
+
+fn cut_all_power(cluster: &Cluster) {
+    cluster.list_process_names().iter().for_each(|name| cluster.cut_power(name));
+    cluster.network().remove_faults();
+}
+
+fn start_processes_except(cluster: &Rc<Cluster>, excluded_names: &[&str]) {
     let names = cluster.list_process_names().into_iter();
-    names.filter(|name| name != excluded_name).for_each(|name| cluster.start_process(&name));
+    (names.filter(|name| !excluded_names.contains(&name.as_str())))
+        .for_each(|name| cluster.start_process(&name));
+}
+
+fn get_node_id(cluster: &Cluster, name: &str) -> NodeId {
+    cluster.borrow_state().find_node(name).unwrap().node_id
+}
+
+fn list_witnesses(cluster: &Cluster, name: &str) -> [String; 3] {
+    let state = cluster.borrow_state();
+    let node_ids: [_; 3] = state.find_node(name).unwrap().witness_ids[..].try_into().unwrap();
+    node_ids.map(|node_id| state.get_node(node_id).unwrap().name.clone())
+}
+
+/// Kills `names`, and waits until the leader has replaced them as witnesses of `subject`.
+async fn replace_witnesses(cluster: &Cluster, subject: &str, names: [&str; 2]) {
+    names.iter().for_each(|name| cluster.kill_process(name));
+    let is_replaced = || list_witnesses(cluster, subject).iter().all(|it| !names.contains(&&**it));
+    wait_until_true(is_replaced).await;
+    sleep(REPORT_PERIOD).await;
+}
+
+fn is_voting(cluster: &Cluster, name: &str) -> bool {
+    cluster.get_node(name).is_some_and(|node| node.is_voting(GROUP_ID))
+}
+
+/// Asserts that the node neither votes nor finds the evidence against it.
+async fn assert_node_waits(cluster: &Cluster, name: &str) {
+    sleep(OBSERVATION_PERIOD).await;
+    let node = cluster.get_node(name).unwrap();
+    assert!(!node.is_voting(GROUP_ID), "{name} votes");
+    assert_eq!(node.get_counters().detected_rollbacks, 0);
+}
+
+async fn wait_for_detection(cluster: &Cluster, name: &str) {
+    let count_rollbacks = || Some(cluster.get_node(name)?.get_counters().detected_rollbacks);
+    wait_until_true(|| count_rollbacks() == Some(1)).await;
+}
+
+/// Starts everything, and checks that the subject rejoins and that `value` has survived.
+async fn assert_value_survives(cluster: &Rc<Cluster>, members: &Members, value: u64) {
+    start_processes_except(cluster, &[]);
+    wait_for_detection(cluster, &members.subject).await;
+    sleep(OBSERVATION_PERIOD).await;
+    // The subject's old incarnation no longer replies to its rebooted partners.
+    for name in [&members.holder, &members.third] {
+        if !is_voting(cluster, name) {
+            cluster.connect_admin().confirm_nodes(slice::from_ref(name)).await.unwrap();
+        }
+    }
+    cluster.wait_until_healed().await;
+    cluster.kill_process(&members.holder);
+    assert_eq!(read_block(cluster, READER, 0).await, value);
 }
 
 #[test]
-fn abstains_after_restore_until_other_holder_returns() {
-    let options = ClusterOptions { node_slot_counts: vec![200; 3], ..ClusterOptions::default() };
-    Cluster::run(options, async |cluster| {
-        cluster.add_node(200);
-        cluster.kill_process("node-3");
-        let roles = create_volume_and_assign_roles(&cluster).await;
-        let image = cluster.take_machine_image(&roles.first);
-        cluster.kill_process(&roles.leaving);
-        let value = write_block(&cluster, 0).await;
-        cluster.list_process_names().iter().for_each(|name| cluster.cut_power(name));
-        cluster.restore_machine(&roles.first, &image);
+fn votes_after_restarts_with_one_partner_and_nothing_else() {
+    for node_count in [3, 9] {
+        Cluster::run(create_options(node_count), async |cluster| {
+            let members = write_first_value(&cluster).await;
+            for _ in 0..2 {
+                cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
 
-        start_processes_except(&cluster, &roles.second);
-        sleep(OBSERVATION_PERIOD).await;
-        assert!(!cluster.get_node(&roles.first).unwrap().is_voting(GROUP_ID));
-        cluster.start_process(&roles.second);
+                for name in [&members.subject, &members.third, READER] {
+                    cluster.start_process(name);
+                }
 
-        wait_until_true(|| sum_counters(&cluster, "detected_rollbacks") == 1).await;
+                assert_eq!(read_block(&cluster, READER, 0).await, members.value);
+            }
+        });
+    }
+}
+
+#[test]
+fn waits_after_reboot_with_silent_partner_until_operator_confirms() {
+    Cluster::run(create_options(3), async |cluster| {
+        let Members { subject, holder, value, .. } = write_first_value(&cluster).await;
+        cluster.kill_process(&holder);
+        cluster.reboot_machine(&subject);
+        cluster.start_process(&subject);
+        assert_node_waits(&cluster, &subject).await;
+        let boot_id = cluster.get_node(&subject).unwrap().get_boot_position().boot_id;
+        cluster.kill_process(&subject);
+        cluster.start_process(&subject);
+        assert_node_waits(&cluster, &subject).await;
+
+        let error = cluster.read(READER, VOLUME, get_first_page(0)).await.unwrap_err().to_string();
+        let command = format!("`qblock node confirm {subject} --yes`");
+        assert!(error.contains(&command) && error.contains(&holder), "error={error}");
+        let status = cluster.fetch_status().await.unwrap();
+        let node = status.nodes.iter().find(|node| node.name == subject).unwrap();
+        assert_eq!((status.health, node.state), (Health::Unavailable, NodeState::Unconfirmed));
+        assert_eq!(node.awaited_partners, [holder]);
+        assert!(status.reasons[1].contains("qblock node confirm"), "reasons={:?}", status.reasons);
+
+        kill_controllers(&cluster);
+        let admin = cluster.connect_admin();
+        admin.fetch_state().await.unwrap();
+        let late_request = ConfirmStart { boot_id };
+        assert!(!admin.cluster().call_node(node.node_id, &late_request).await.unwrap());
+        admin.confirm_nodes(slice::from_ref(&subject)).await.unwrap();
+        cluster.kill_process(&subject);
+        cluster.start_process(&subject);
         assert_eq!(read_block(&cluster, READER, 0).await, value);
+    });
+}
+
+#[test]
+fn keeps_detected_rollback_despite_operator_confirmation() {
+    Cluster::run(create_options(3), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let value = write_with_two_votes(&cluster, &members).await;
+        cut_all_power(&cluster);
+        cluster.roll_back_disk(&members.subject, &members.image.data);
+        for name in [&members.subject, &members.third] {
+            cluster.start_process(name);
+        }
+        wait_for_detection(&cluster, &members.subject).await;
+
+        let result = cluster.connect_admin().confirm_nodes(slice::from_ref(&members.subject)).await;
+
+        assert!(result.unwrap_err().to_string().contains("rejoining after a rollback"));
+        assert!(!is_voting(&cluster, &members.subject));
+        assert_value_survives(&cluster, &members, value).await;
+    });
+}
+
+#[test]
+fn waits_after_restore_without_witnesses_until_other_holder_returns() {
+    Cluster::run(create_options(3), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        kill_controllers(&cluster);
+        let value = write_with_two_votes(&cluster, &members).await;
+        cut_all_power(&cluster);
+        cluster.restore_machine(&members.subject, &members.image);
+
+        start_processes_except(&cluster, &[&members.holder]);
+
+        assert_node_waits(&cluster, &members.subject).await;
+        assert_value_survives(&cluster, &members, value).await;
+    });
+}
+
+#[test]
+fn waits_after_restore_and_removal_without_controllers() {
+    Cluster::run(create_options(4), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        write_with_two_votes(&cluster, &members).await;
+        cluster.remove_node(&members.subject).await.unwrap();
+        cut_all_power(&cluster);
+        cluster.restore_machine(&members.subject, &members.image);
+
+        for name in [&members.subject, &members.third] {
+            cluster.start_process(name);
+        }
+
+        assert_node_waits(&cluster, &members.subject).await;
+    });
+}
+
+#[test]
+fn keeps_position_on_holder_that_loses_power_directly_after_certificate() {
+    for seed in 0..8 {
+        Cluster::run(ClusterOptions { seed, ..create_options(3) }, async |cluster| {
+            let members = write_first_value(&cluster).await;
+            let latency = Duration::from_millis(30);
+            cluster.get_disk(&members.holder).set_latency(latency..=latency);
+            let value = write_with_two_votes(&cluster, &members).await;
+            cut_all_power(&cluster);
+
+            cluster.restore_machine(&members.subject, &members.image);
+
+            assert_value_survives(&cluster, &members, value).await;
+        });
+    }
+}
+
+#[test]
+fn detects_restore_from_witnesses_while_other_holder_is_down() {
+    for node_count in [4, 9] {
+        Cluster::run(create_options(node_count), async |cluster| {
+            let members = write_first_value(&cluster).await;
+            kill_controllers(&cluster);
+            let value = write_with_two_votes(&cluster, &members).await;
+            cut_all_power(&cluster);
+            cluster.restore_machine(&members.subject, &members.image);
+
+            start_processes_except(&cluster, &[&members.holder, WRITER]);
+
+            wait_for_detection(&cluster, &members.subject).await;
+            assert_value_survives(&cluster, &members, value).await;
+        });
+    }
+}
+
+#[test]
+fn votes_after_power_loss_with_dead_member_and_no_operator() {
+    for node_count in [4, 9] {
+        Cluster::run(create_options(node_count), async |cluster| {
+            let members = write_first_value(&cluster).await;
+            let value = write_with_two_votes(&cluster, &members).await;
+            cut_all_power(&cluster);
+
+            start_processes_except(&cluster, &[&members.holder]);
+
+            assert_eq!(read_block(&cluster, READER, 0).await, value);
+            assert_eq!(sum_counters(&cluster, "detected_rollbacks"), 0);
+        });
+    }
+}
+
+#[test]
+fn waits_after_restore_while_only_one_witness_replies() {
+    Cluster::run(create_options(9), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let [first, second, uninformed] = list_witnesses(&cluster, &members.subject);
+        drop_requests::<StorePositions>(&cluster, &uninformed);
+        let value = write_with_two_votes(&cluster, &members).await;
+        cut_all_power(&cluster);
+        cluster.restore_machine(&members.subject, &members.image);
+
+        start_processes_except(&cluster, &[&members.holder, &first, &second]);
+
+        assert_node_waits(&cluster, &members.subject).await;
+        assert_value_survives(&cluster, &members, value).await;
+    });
+}
+
+#[test]
+fn waits_after_restore_while_only_witnesses_of_its_outdated_list_reply() {
+    Cluster::run(create_options(9), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let [first, second, _] = list_witnesses(&cluster, &members.subject);
+        cluster.kill_process(&members.third);
+        replace_witnesses(&cluster, &members.subject, [&first, &second]).await;
+        let value = write_with_two_votes(&cluster, &members).await;
+        cut_all_power(&cluster);
+        cluster.restore_machine(&members.subject, &members.image);
+
+        for name in [&first, &second, &members.third, &members.subject] {
+            cluster.start_process(name);
+        }
+
+        assert_node_waits(&cluster, &members.subject).await;
+        assert_value_survives(&cluster, &members, value).await;
+    });
+}
+
+#[test]
+fn waits_after_restore_while_only_witnesses_without_its_report_reply() {
+    Cluster::run(create_options(9), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let [first, second, uninformed] = list_witnesses(&cluster, &members.subject);
+        drop_requests::<StorePositions>(&cluster, &uninformed);
+        let value = write_with_two_votes(&cluster, &members).await;
+        replace_witnesses(&cluster, &members.subject, [&first, &second]).await;
+        cut_all_power(&cluster);
+        cluster.restore_machine(&members.subject, &members.image);
+
+        start_processes_except(&cluster, &[&members.holder, &first, &second]);
+
+        assert_node_waits(&cluster, &members.subject).await;
+        assert_value_survives(&cluster, &members, value).await;
+    });
+}
+
+#[test]
+fn waits_after_restore_while_witness_that_was_rolled_back_replies() {
+    Cluster::run(create_options(9), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let [restored, stopped, uninformed] = list_witnesses(&cluster, &members.subject);
+        let snapshot = cluster.get_disk(&restored).take_snapshot();
+        drop_requests::<StorePositions>(&cluster, &uninformed);
+        let value = write_with_two_votes(&cluster, &members).await;
+        cluster.restore_machine(&members.subject, &members.image);
+        cluster.roll_back_disk(&restored, &snapshot);
+        cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
+        cluster.network().remove_faults();
+
+        start_processes_except(&cluster, &[&members.holder, &stopped]);
+
+        wait_for_detection(&cluster, &restored).await;
+        assert_node_waits(&cluster, &members.subject).await;
+        assert_value_survives(&cluster, &members, value).await;
+    });
+}
+
+#[test]
+fn waits_after_reboot_while_leader_has_no_majority() {
+    Cluster::run(ClusterOptions { uses_raft: true, ..create_options(9) }, async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let leader_name = cluster.get_leader_name().unwrap();
+        let followers = cluster.list_controller_names().into_iter().filter(|it| *it != leader_name);
+        followers.for_each(|name| cluster.kill_process(&name));
+        cluster.kill_process(&members.holder);
+
+        cluster.reboot_machine(&members.subject);
+        cluster.start_process(&members.subject);
+
+        assert_node_waits(&cluster, &members.subject).await;
+        start_processes_except(&cluster, &[&members.holder]);
+        assert_eq!(read_block(&cluster, READER, 0).await, members.value);
+    });
+}
+
+#[test]
+fn detects_restored_data_directory_from_runtime_position_alone() {
+    Cluster::run(create_options(3), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        write_block(&cluster, 0).await;
+        cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
+
+        cluster.roll_back_disk(&members.subject, &members.image.data);
+        cluster.start_process(&members.subject);
+
+        wait_for_detection(&cluster, &members.subject).await;
+    });
+}
+
+#[test]
+fn detects_restored_data_directory_after_reboot_from_witness_file_alone() {
+    for has_two_votes in [true, false] {
+        Cluster::run(create_options(3), async |cluster| {
+            let members = write_first_value(&cluster).await;
+            if has_two_votes {
+                write_with_two_votes(&cluster, &members).await;
+            } else {
+                write_block(&cluster, 0).await;
+                sleep(REPORT_PERIOD).await;
+            }
+            cut_all_power(&cluster);
+
+            cluster.roll_back_disk(&members.subject, &members.image.data);
+            cluster.start_process(&members.subject);
+
+            wait_for_detection(&cluster, &members.subject).await;
+        });
+    }
+}
+
+#[test]
+fn detects_restore_over_write_with_three_votes_from_background_report() {
+    Cluster::run(create_options(9), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let [witness, ..] = list_witnesses(&cluster, &members.subject);
+        write_block(&cluster, 0).await;
+        sleep(REPORT_PERIOD).await;
+        cut_all_power(&cluster);
+
+        cluster.restore_machine(&members.subject, &members.image);
+        [&members.subject, &witness].iter().for_each(|name| cluster.start_process(name));
+
+        wait_for_detection(&cluster, &members.subject).await;
+    });
+}
+
+#[test]
+fn sends_no_report_while_idle_or_only_reading() {
+    Cluster::run(create_options(9), async |cluster| {
+        write_first_value(&cluster).await;
+        read_block(&cluster, READER, 0).await;
+        sleep(OBSERVATION_PERIOD * 2).await;
+        read_block(&cluster, READER, 0).await;
+        sleep(REPORT_PERIOD).await;
+        let report_count = Rc::new(Cell::new(0));
+        let count = report_count.clone();
+        cluster.network().add_observer(move |message| {
+            count.update(|count| count + u32::from(message.is_request::<ReportPosition>()));
+        });
+
+        for _ in 0..20 {
+            read_block(&cluster, READER, 0).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+
+        assert_eq!(report_count.get(), 0);
+    });
+}
+
+#[test]
+fn stores_only_positions_of_boot_that_holder_has_compared() {
+    Cluster::run(create_options(3), async |cluster| {
+        let Members { subject, holder, .. } = write_first_value(&cluster).await;
+        let admin = cluster.connect_admin();
+        let history_id = admin.fetch_state().await.unwrap().history_id();
+        let get_witness = || {
+            let node = cluster.get_node(&subject)?;
+            let sequence = node.store().get_durable_sequence().get();
+            let position = LogPosition { sequence, ..node.get_boot_position() };
+            Some(Witness { member: node.get_member()?, position })
+        };
+        let store_positions = async |name: &str, positions: [Witness; 2]| {
+            let request = StorePositions { history_id, positions: positions.into() };
+            admin.cluster().call_node(get_node_id(&cluster, name), &request).await.unwrap()
+        };
+        let earlier = get_witness().unwrap();
+        let rule_id = drop_all_requests::<ReportPosition>(&cluster);
+        cluster.kill_process(&subject);
+        cluster.start_process(&subject);
+        sleep(REPORT_PERIOD).await;
+        let positions = [earlier, get_witness().unwrap()];
+
+        assert_eq!(store_positions(&holder, positions).await, [true, false]);
+        assert_eq!(store_positions(&subject, positions).await, [false, true]);
+        cluster.network().remove_rule(rule_id);
+        sleep(OBSERVATION_PERIOD).await;
+        assert_eq!(store_positions(&holder, positions).await, [false, true]);
+    });
+}
+
+#[test]
+fn stays_unconfirmed_after_reboot_until_it_has_map() {
+    Cluster::run(create_options(3), async |cluster| {
+        let rule_id = drop_all_requests::<Heartbeat>(&cluster);
+        let name = cluster.add_node(200);
+        wait_until_true(|| cluster.get_node(&name).is_some_and(|it| it.get_member().is_some()))
+            .await;
+        cluster.reboot_machine(&name);
+        cluster.start_process(&name);
+        sleep(REPORT_PERIOD).await;
+        let node = || cluster.get_node(&name).unwrap();
+        assert_eq!((node().cluster().state().group_count(), node().is_confirmed()), (0, false));
+
+        cluster.network().remove_rule(rule_id);
+
+        wait_until_true(|| node().is_confirmed()).await;
+    });
+}
+
+#[test]
+fn waits_for_partner_in_group_that_it_joined_after_its_image() {
+    Cluster::run(create_options(4), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        let image = cluster.take_machine_image(&roles.joining);
+        drain_node(&cluster, &roles.leaving).await;
+        wait_until_member(&cluster, &roles.joining).await;
+        cluster.list_node_names().iter().for_each(|name| cluster.kill_process(name));
+
+        cluster.restore_machine(&roles.joining, &image);
+        cluster.start_process(&roles.joining);
+
+        assert_node_waits(&cluster, &roles.joining).await;
+        cluster.start_process(&roles.first);
+        wait_for_detection(&cluster, &roles.joining).await;
+    });
+}
+
+/// Asserts that a joining node proposes its activation only after its requests of type `M` succeed.
+fn assert_activation_awaits<M: Method>() {
+    Cluster::run(create_options(4), async |cluster| {
+        let (roles, network) = (create_volume_and_assign_roles(&cluster).await, cluster.network());
+        write_block(&cluster, 0).await;
+        let begin = network.wait_for_message(Message::is_request::<BeginChanges>);
+        drain_node(&cluster, &roles.leaving).await;
+        begin.await;
+        let (sender, receiver) = (roles.joining.clone(), roles.second.clone());
+        let rule_id = network.add_rule(RuleAction::Hold, move |message| {
+            message.is_request::<M>() && message.is_from(&sender) && message.is_to(&receiver)
+        });
+
+        let proposal = network.wait_for_message(Message::is_request::<VoteOnChanges>);
+        assert!(timeout(Duration::from_millis(500), proposal).await.is_err());
+        network.remove_rule(rule_id);
+
+        wait_until_member(&cluster, &roles.joining).await;
+    });
+}
+
+#[test]
+fn activates_only_after_remaining_members_have_stored_each_other() {
+    assert_activation_awaits::<StorePositions>();
+}
+
+#[test]
+fn activates_only_after_remaining_members_have_stored_joining_node() {
+    assert_activation_awaits::<ReportPosition>();
+}
+
+#[test]
+fn detects_restore_to_replaced_incarnation_without_controllers() {
+    Cluster::run(create_options(3), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        cluster.wipe_disk(&members.subject);
+        cluster.start_process(&members.subject);
+        cluster.wait_until_healed().await;
+        cut_all_power(&cluster);
+
+        cluster.restore_machine(&members.subject, &members.image);
+        [&members.subject, &members.third].iter().for_each(|name| cluster.start_process(name));
+
+        wait_for_detection(&cluster, &members.subject).await;
+    });
+}
+
+#[test]
+fn detects_rollback_to_before_grant_from_evidence_that_precedes_same_grant() {
+    Cluster::run(create_options(3), async |cluster| {
+        let name = write_first_value(&cluster).await.subject;
+        cluster.wipe_disk(&name);
+        cluster.start_process(&name);
+        let is_granted = |message: &Message| {
+            message.decode_request::<RegisterNode>().is_some_and(|it| it.replaces.is_some())
+        };
+        cluster.network().wait_for_message(is_granted).await;
+        let snapshot = cluster.get_disk(&name).take_snapshot();
+        cluster.wait_until_healed().await;
+        write_block(&cluster, 0).await;
+        let names = cluster.list_process_names().into_iter();
+        names.filter(|it| !it.starts_with("controller")).for_each(|it| cluster.kill_process(&it));
+
+        cluster.roll_back_disk(&name, &snapshot);
+        cluster.start_process(&name);
+
+        wait_for_detection(&cluster, &name).await;
+    });
+}
+
+/// Leaves the subject as after an upgrade, without a record that it and the holder have accepted, and
+/// that no position shows.
+async fn lose_uncertified_vote(cluster: &Cluster, members: &Members) {
+    cluster.get_node(&members.subject).unwrap().record_uncertified_votes().await;
+    let image = cluster.take_machine_image(&members.subject);
+    drop_all_requests::<StorePositions>(cluster);
+    timeout(Duration::from_millis(100), write_with_two_votes(cluster, members)).await.unwrap_err();
+    cut_all_power(cluster);
+    cluster.restore_machine(&members.subject, &image);
+    // Only the adoption can then copy the record.
+    cluster.network().add_rule(RuleAction::Drop, |message| {
+        message.is_request::<CompareDigests>()
+            || message.is_request::<ReportMissed>()
+            || message.is_request::<Prepare>()
+    });
+}
+
+#[test]
+fn votes_after_uncertified_votes_only_once_it_has_adopted_from_both_partners() {
+    Cluster::run(create_options(3), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        lose_uncertified_vote(&cluster, &members).await;
+        start_processes_except(&cluster, &[&members.holder]);
+        assert_node_waits(&cluster, &members.subject).await;
+        let is_listing = Message::is_request::<ListRecentEntries>;
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, is_listing);
+        cluster.start_process(&members.holder);
+        sleep(Duration::from_secs(4)).await;
+        assert!(!is_voting(&cluster, &members.subject));
+
+        cluster.network().remove_rule(rule_id);
+
+        wait_until_true(|| is_voting(&cluster, &members.subject)).await;
+        let get_version = |name| list_states(&cluster, name)[0].record.version;
+        assert_eq!(get_version(&members.subject), get_version(&members.holder));
+        assert!(get_version(&members.subject) > get_version(&members.third));
+        // The next start needs no adoption.
+        sleep(REPORT_PERIOD).await;
+        cluster.network().add_rule(RuleAction::Drop, is_listing);
+        cluster.reboot_machine(&members.subject);
+        cluster.start_process(&members.subject);
+        wait_until_true(|| is_voting(&cluster, &members.subject)).await;
     });
 }

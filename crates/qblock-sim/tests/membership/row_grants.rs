@@ -113,6 +113,7 @@ fn spends_no_row_twice_after_power_loss() {
         for name in ["node-0", "node-1"] {
             cluster.cut_power(name);
             cluster.start_process(name);
+            cluster.confirm_node(name).await;
         }
         write_until_refused(&cluster, &mut values).await;
 

@@ -80,6 +80,7 @@ fn leaves_unlisted_group_out_of_merged_floor_across_power_loss() {
         sleep(Duration::from_secs(1)).await;
         cluster.cut_power("node-0");
         cluster.start_process("node-0");
+        cluster.confirm_node("node-0").await;
 
         let get_floor = || Some(cluster.get_node("node-0")?.get_floor(volume_id, group_id));
         wait_until_equal(get_floor, Some(AttachEpoch::ZERO)).await;
