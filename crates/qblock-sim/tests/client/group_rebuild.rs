@@ -24,7 +24,7 @@ pub async fn erase_nodes(cluster: &Rc<Cluster>, names: &[&str]) {
     replace_disks(cluster, names, |name| cluster.wipe_disk(name)).await;
 }
 
-async fn replace_disks(cluster: &Rc<Cluster>, names: &[&str], replace_disk: impl Fn(&str)) {
+pub async fn replace_disks(cluster: &Rc<Cluster>, names: &[&str], replace_disk: impl Fn(&str)) {
     let get_member = |name: &&str| cluster.borrow_state().find_node(name).unwrap().to_member();
     let members = Vec::from_iter(names.iter().map(get_member));
     names.iter().for_each(|name| replace_disk(name));

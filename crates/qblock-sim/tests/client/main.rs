@@ -10,6 +10,7 @@ mod fencing;
 mod flatten;
 mod group_rebuild;
 mod layer_space;
+mod loss_model;
 mod losses;
 mod model;
 mod names;
