@@ -5,7 +5,6 @@ use qblock_quorum::Cluster;
 
 use crate::NodeConfig;
 use crate::journal::Journal;
-use crate::membership::confirm_next_start;
 
 /// The operator's statement that the node's disk is part of a backup to which the whole cluster returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +21,7 @@ pub struct ClusterRestore {
 ///
 /// The node keeps its partners' positions, so a partner from an older backup still rejoins.
 pub(crate) fn start_restored_history(config: &NodeConfig, cluster: &Cluster, journal: &Journal) {
-    let Some(ClusterRestore { history_id, is_confirmed }) = config.cluster_restore else { return };
+    let Some(ClusterRestore { history_id, .. }) = config.cluster_restore else { return };
     if !guard!("R23.start-new-history") || !cluster.state().is_other_history(Some(history_id)) {
         return;
     }
@@ -31,9 +30,4 @@ pub(crate) fn start_restored_history(config: &NodeConfig, cluster: &Cluster, jou
     journal.append_state(&update);
     cluster.discard_state();
     cluster.merge_state(update);
-    if let Some(file) = config.runtime_file.as_deref().filter(|_| is_confirmed)
-        && guard!("R23.confirm-restored-node")
-    {
-        confirm_next_start(file, &journal.metadata(), config.store.cluster_id, history_id);
-    }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_controller::{RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers};
 use qblock_protocol::message::control::{
-    AdminCommand, AttachWriter, BeginRebuild, ControlError, PollSession, ReportClaims,
+    AdminCommand, AttachWriter, BeginRebuild, ClaimStatus, ControlError, PollSession, ReportClaims,
     RestoreState, Setting,
 };
 use qblock_protocol::message::session::LogPosition;
@@ -136,7 +136,7 @@ async fn refuses_registration_with_other_group_count() {
 async fn refuses_session_of_other_history() {
     run_test(async {
         let cluster = TestCluster::start(3, 4).await;
-        cluster.create_volume("disk").await;
+        let volume_id = cluster.create_volume("disk").await;
         let (session, state) =
             (cluster.create_session("gateway-0", 1), cluster.fetch_state().await);
         let (holder, history_id) =
@@ -149,8 +149,8 @@ async fn refuses_session_of_other_history() {
             confirmed_check_id: 0,
         };
         let report = ReportClaims { holder, history_id, sequence: 1, changes: Vec::new() };
-        let attach =
-            AttachWriter { history_id, ..session.build_attach(state.find_volume("disk").unwrap()) };
+        let volume = session.report_claim(volume_id, ClaimStatus::Opening).await.unwrap();
+        let attach = AttachWriter { history_id, ..session.build_attach(&volume) };
 
         let errors = [
             session.peer.call_leader(&poll).await.err(),

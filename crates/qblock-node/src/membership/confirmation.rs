@@ -2,16 +2,15 @@
 
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::position::ConfirmStart;
-use qblock_protocol::message::session::Witness;
-use qblock_protocol::{ClusterId, GroupEntry, HistoryId, Member, Revision, guard};
+use qblock_protocol::{GroupEntry, Member, Revision, guard};
 use qblock_store::{Recovery, RecoveryOutcome};
 
 use super::identity::check_witness;
-use super::metadata::{Metadata, MetadataChange, Registration};
+use super::metadata::MetadataChange;
+use crate::NodeError;
 use crate::identity::IdentityEvent;
-use crate::position_files::{OwnPosition, RuntimePosition};
+use crate::position_files::RuntimePosition;
 use crate::replica::Replica;
-use crate::{NodeError, RuntimeFile};
 
 /// Compares the log with the node's own files, which are kept current from then on. A log that
 /// contains the runtime position inherits the previous process's confirmation.
@@ -35,24 +34,12 @@ pub(crate) async fn check_position_files(
             }
         }
     }
-    files.start_writing().await
-}
-
-/// Confirms the next start of a stopped node whose journal has `metadata`, unless its machine
-/// reboots first. A flag in the journal would also confirm a later restore of that journal.
-pub(crate) fn confirm_next_start(
-    file: &dyn RuntimeFile,
-    metadata: &Metadata,
-    cluster_id: ClusterId,
-    history_id: HistoryId,
-) {
-    if let (Some(Registration::Granted(member)), Some(&position)) =
-        (metadata.registration, metadata.boots.last())
+    if replica.config.cluster_restore.is_some_and(|restore| restore.is_confirmed)
+        && guard!("R23.confirm-restored-node")
     {
-        let (history_id, witness) = (Some(history_id), Witness { member, position });
-        let position = OwnPosition { cluster_id, history_id, witness };
-        RuntimePosition { position, is_confirmed: true }.write_to(file);
+        confirm_for_operator(replica);
     }
+    files.start_writing().await
 }
 
 pub(super) async fn handle_confirm_start(replica: &Replica, request: ConfirmStart) -> bool {

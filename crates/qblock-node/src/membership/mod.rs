@@ -24,8 +24,7 @@ use tokio::time::timeout;
 pub(crate) use self::adoption::BootEntries;
 pub use self::config::MembershipConfig;
 pub(crate) use self::confirmation::{
-    check_position_files, confirm_for_operator, confirm_next_start, handle_leader_state,
-    report_confirmation,
+    check_position_files, confirm_for_operator, handle_leader_state, report_confirmation,
 };
 pub(crate) use self::history::EarlyCallers;
 pub(crate) use self::identity::{

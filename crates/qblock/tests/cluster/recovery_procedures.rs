@@ -110,6 +110,15 @@ impl Procedure {
         self.recover_controllers("controller rebuild --yes");
     }
 
+    /// Every block had three copies, so each candidate is the latest version.
+    fn rebuild_groups(&mut self) {
+        self.run_disturbed("group rebuild --yes", "rebuilt");
+        for name in ["disk", "clone", "quickstart"] {
+            self.cluster.run(&format!("loss accept {name} --yes"));
+        }
+        self.cluster.wait_for_health("ok");
+    }
+
     /// Gives the stopped process a new address, also in every `cluster.toml` that has its old one.
     fn change_address(&self, name: &str) {
         let process = self.cluster.find_process(name);
@@ -230,9 +239,22 @@ fn rebuilds_groups_after_power_loss_that_destroyed_two_nodes() {
         procedure.start_in_random_order(&lost_names);
         procedure.run_disturbed("node remove node-0 node-1 --force", "Removed");
         lost_names.iter().for_each(|_| drop(procedure.cluster.run("cluster add-node")));
-        procedure.run_disturbed("group rebuild --yes", "rebuilt");
+        procedure.rebuild_groups();
+    });
+}
 
-        // Every block had three copies, so the third member has its latest version.
-        procedure.cluster.wait_for_health("ok");
+#[test]
+fn rebuilds_controllers_and_groups_after_loss_of_controllers_and_two_nodes() {
+    Procedure::run_with_seeds(|procedure| {
+        procedure.write_exports();
+        procedure.cluster.kill_all_processes();
+        procedure.erase_disks(&CONTROLLER_NAMES);
+        let lost_names = ["node-0", "node-1"];
+
+        procedure.start_in_random_order(&lost_names);
+        procedure.cluster.assert_fails("controller rebuild --yes", "--abandon node-");
+        procedure.recover_controllers("controller rebuild --abandon node-0 node-1 --yes");
+        lost_names.iter().for_each(|_| drop(procedure.cluster.run("cluster add-node")));
+        procedure.rebuild_groups();
     });
 }
