@@ -72,9 +72,12 @@ impl Leader {
         let cluster_version = machine.cluster().cluster_version();
         let controllers = self.replica.log.list_controllers().controllers.into_iter();
         let nodes = machine.cluster().iter_nodes().filter(|node| node.mode != NodeMode::Removed);
+        let running = reports.iter().filter(|(_, (time, _))| time.elapsed() < REPORT_TIMEOUT);
         let identities: BTreeSet<_> = (controllers.map(|it| (Role::Controller, it.name)))
             .chain(nodes.map(|node| (Role::Node, node.name.clone())))
             .chain(machine.list_known_gateway_names().into_iter().map(|name| (Role::Gateway, name)))
+            .chain(running.map(|(identity, _)| identity.clone()))
+            .filter(|(role, name)| !machine.cluster().revocations().contains(*role, name))
             .collect();
         let processes = Vec::from_iter(identities.into_iter().map(|identity| {
             let report = reports.get(&identity);

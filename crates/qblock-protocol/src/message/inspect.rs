@@ -150,6 +150,7 @@ pub struct VolumeActivity {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MeasureSnapshots {
     /// The caller's entries, because the node may not know the latest snapshot yet.
+    #[serde(with = "super::volume_list")]
     pub volumes: Vec<Arc<VolumeEntry>>,
     /// The scan of the first volume starts above this block.
     pub after: Option<BlockIndex>,

@@ -15,3 +15,4 @@ pub mod repair;
 pub mod rows;
 pub mod session;
 pub mod upgrade;
+mod volume_list;

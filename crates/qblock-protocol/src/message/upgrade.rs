@@ -18,7 +18,7 @@ pub struct UpgradeStatus {
     pub cluster_version: ClusterVersion,
     /// Whether every process is `Ready`.
     pub can_finalize: bool,
-    /// All controllers, nodes and known gateways.
+    /// All controllers, nodes and known gateways, and every other process that reports.
     pub processes: Vec<ProcessVersion>,
 }
 

@@ -73,6 +73,7 @@ pub struct Heartbeat {
     /// The latest `known_revision` that was durable.
     pub stored_revision: Revision,
     /// The node's entries that the rebuild of the controllers before `known_revision` did not find.
+    #[serde(with = "crate::message::volume_list")]
     pub omitted_volumes: Vec<VolumeEntry>,
     pub report: NodeReport,
 }
