@@ -173,7 +173,7 @@ fn joins_with_payload_that_member_holds_below_pending_record() {
         cluster.kill_process("node-0");
         // A reader commits the first version above it. node-2 has no space for the payload.
         cluster.start_process("node-2");
-        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
         assert_eq!(cluster.read("gateway-1", "disk", 0..1).await.unwrap(), [value]);
         cluster.network().add_rule(RuleAction::Drop, |message| {
             message.is_from("node-0")

@@ -376,7 +376,6 @@ fn changes_fence(command: &AdminCommand) -> bool {
         command,
         AdminCommand::Volume {
             command: VolumeCommand::Revert { .. }
-                | VolumeCommand::ForceDetach
                 | VolumeCommand::Detach { is_forced: true, .. }
                 | VolumeCommand::Resize { .. },
             ..

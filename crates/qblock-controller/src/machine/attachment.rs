@@ -1,6 +1,6 @@
 //! Attach epochs and unclean marks (R5).
 
-use qblock_protocol::message::control::{Attach, ControlError, Detach};
+use qblock_protocol::message::control::{ControlError, Detach};
 use qblock_protocol::{Revision, VolumeEntry, VolumeId, guard};
 
 use super::access::cancel_bare_transfer;
@@ -32,21 +32,10 @@ impl StateMachine {
         self.unclean_revisions.values().copied().min()
     }
 
-    pub(super) fn attach_volume(&mut self, request: Attach) -> Result<(), ControlError> {
-        let mut volume = self.get_volume(request.volume_id)?.clone();
-        if volume.attach_epoch == request.expected_epoch {
-            self.raise_attach_epoch(&mut volume);
-            (volume.holder, volume.ended_attachment) = (Some(request.holder), None);
-            volume.writer_epoch = volume.attach_epoch;
-            self.state.publish_volumes([volume]);
-        }
-        Ok(())
-    }
-
     pub(super) fn detach_volume(&mut self, request: &Detach, is_silent: bool) {
         let Some(mut volume) = self.get_attached_volume(request).cloned() else { return };
         if request.is_clean {
-            volume.remove_holder();
+            volume.holder = None;
         } else {
             self.fence_holder(&mut volume, is_silent);
         }
@@ -101,7 +90,7 @@ impl StateMachine {
         }
         let mut volume = self.get_volume(detach.volume_id)?.clone();
         self.raise_attach_epoch(&mut volume);
-        (volume.holder, volume.ended_attachment) = (Some(detach.holder), None);
+        volume.holder = Some(detach.holder);
         self.state.publish_volumes([volume]);
         Ok(())
     }
@@ -112,7 +101,7 @@ impl StateMachine {
     /// drained its writes, so its epoch ends uncleanly.
     pub(super) fn raise_attach_epoch(&mut self, volume: &mut VolumeEntry) {
         if volume.holder.is_some() {
-            volume.remove_holder();
+            volume.holder = None;
             // A seal or revert has already replaced the holder's layer in `volume`.
             if volume.unclean_epoch.is_none()
                 && let Some(published) = self.state.cluster().get_volume(volume.volume_id)

@@ -110,9 +110,6 @@ impl StateMachine {
                     &context.survey,
                 );
             }
-            VolumeCommand::ForceDetach => {
-                return self.detach_gateways(volume, None, true, &context.survey);
-            }
             VolumeCommand::Transfer { gateway_name, source_name } => {
                 return self.transfer_volume(volume, source_name, gateway_name, &context.survey);
             }

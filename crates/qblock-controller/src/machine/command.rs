@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
-    AddBlockLoss, Administer, Attach, AttachWriter, ChangeRefusal, ChangeRequest, ControlError,
+    AddBlockLoss, Administer, AttachWriter, ChangeRefusal, ChangeRequest, ControlError,
     DecidedChange, Detach, Hold, HolderAction, NodeDescription, ReportClaims,
 };
 use qblock_protocol::message::position::WitnessIds;
@@ -45,8 +45,6 @@ pub(crate) enum Command {
         sender: Option<NodeId>,
         groups: Vec<(GroupId, GroupEpoch)>,
     },
-    /// Detaches any holder of the expected epoch uncleanly.
-    Attach(Attach),
     ReportClaims {
         report: ReportClaims,
         is_gateway: bool,

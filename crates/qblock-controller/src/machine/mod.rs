@@ -113,7 +113,6 @@ impl StateMachine {
             Command::RaiseEpochs { sender, groups } => {
                 return Ok(Output::RaisedGroups(self.raise_epochs(sender, groups)));
             }
-            Command::Attach(request) => self.attach_volume(request)?,
             Command::ReportClaims { report, is_gateway } => {
                 self.apply_claim_report(report, is_gateway)
             }

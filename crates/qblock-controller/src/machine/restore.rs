@@ -21,8 +21,7 @@ pub(crate) fn count_rebuilds(revision: Revision) -> u64 {
 /// any layer that they started, so writes that were acknowledged in such a layer stay visible.
 pub(crate) fn fence_volume(volume: &mut VolumeEntry) {
     let unclean_epoch = AttachEpoch::new(volume.attach_epoch.get().saturating_add(REBUILD_MARGIN));
-    volume.attach_epoch = unclean_epoch;
-    volume.remove_holder();
+    volume.holder = None;
     volume.unclean_epoch = Some(unclean_epoch);
     volume.attach_epoch = unclean_epoch.next();
     volume.head_layer_id =

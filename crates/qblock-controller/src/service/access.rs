@@ -114,7 +114,6 @@ impl Leader {
                 return self.survey_claims(&volume, |_| true, deadline).await;
             }
             VolumeCommand::Detach { is_forced: true, .. }
-            | VolumeCommand::ForceDetach
             | VolumeCommand::Revert { is_forced: true, .. } => {
                 // This only avoids the lock of a claim that has ended, so it is not repeated.
                 let _ = self.survey_claims(&volume, is_open, deadline).await;

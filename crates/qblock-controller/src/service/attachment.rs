@@ -187,7 +187,7 @@ impl Leader {
         self.replica.sign_update(&self.borrow_machine().cluster().select_entries([], [volume_id]))
     }
 
-    pub fn create_attach_reply(
+    fn create_attach_reply(
         &self,
         volume_id: VolumeId,
         known_epoch: AttachEpoch,
@@ -200,10 +200,6 @@ impl Leader {
             "attach_epoch={known_epoch} of volume {:?} has not been issued",
             volume.name
         );
-        Ok(AttachReply {
-            attach_epoch,
-            update: self.select_volume(volume_id),
-            has_other_users: false,
-        })
+        Ok(AttachReply { attach_epoch, update: self.select_volume(volume_id) })
     }
 }

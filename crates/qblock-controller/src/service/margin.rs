@@ -27,7 +27,6 @@ impl Leader {
                 return Ok(());
             }
             Command::AdministerAs { .. }
-            | Command::Attach(_)
             | Command::AttachWriter { .. }
             | Command::ReportClaims { .. }
             | Command::RenewAttachment { .. } => MAX_UNDISTRIBUTED_COUNT,

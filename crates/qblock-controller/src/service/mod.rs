@@ -18,7 +18,6 @@ mod node;
 mod node_processes;
 mod omitted_volumes;
 mod pool;
-mod previous;
 mod process;
 mod rates;
 mod replica;
@@ -135,14 +134,9 @@ impl Service {
             .add_leader_route(Leader::handle_raise_epochs)
             .add_leader_route(Leader::handle_report_resolved)
             .add_leader_route(Leader::handle_poll_session)
-            .add_leader_route(Leader::handle_report_open_volumes)
             .add_leader_route(Leader::handle_report_claims)
             .add_leader_route(Leader::handle_report_connections)
             .add_leader_route(Leader::handle_attach_writer)
-            .add_leader_route(Leader::handle_report_ended_sessions)
-            .add_leader_route(Leader::handle_check_silent_users)
-            .add_leader_route(Leader::handle_attach)
-            .add_leader_route(Leader::handle_reattach)
             .add_leader_route(Leader::handle_detach)
             .add_leader_route(Leader::handle_renew_attachment)
             .add_leader_route(Leader::handle_renew_session)

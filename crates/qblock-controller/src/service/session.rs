@@ -217,21 +217,13 @@ impl Leader {
             _ = timeout(MAX_CONTROL_WAIT, wait_for_update) => {}
         }
         let update = self.replica.create_signed_update(known_revision).await;
-        let open_targets = None;
         let check_id = self.sessions.borrow().checks.latest_check_id;
         self.sessions.borrow_mut().get_session(&holder).sent_check_id = check_id;
         let (requests, is_unconfirmed) =
             (self.list_requests(&holder), self.is_confirmation_overdue());
         let controllers = self.replica.log.list_controllers().controllers;
         let controller_addresses = controllers.into_iter().map(|info| info.address).collect();
-        Ok(PollReply {
-            update,
-            requests,
-            open_targets,
-            check_id,
-            is_unconfirmed,
-            controller_addresses,
-        })
+        Ok(PollReply { update, requests, check_id, is_unconfirmed, controller_addresses })
     }
 
     /// The session keeps the connection of its poll, whose close is evidence of its end.

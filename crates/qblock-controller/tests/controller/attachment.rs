@@ -156,7 +156,7 @@ async fn hands_over_multi_attach_volume_cleanly_without_timer() {
 async fn refuses_attach_of_new_session_of_locked_gateway() {
     run_test(async {
         let (cluster, volume_id, _holder) = start_with_holder(false).await;
-        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.change_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
 
         let result = cluster.create_session("gateway-0", 2).attach_volume(volume_id).await;
 
@@ -257,7 +257,7 @@ async fn refuses_attach_under_name_of_another_gateway() {
 async fn clears_unclean_mark_only_after_three_reports_under_one_group_epoch() {
     run_test(async {
         let (cluster, _, _holder) = start_with_holder(false).await;
-        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.change_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
         let revision = cluster.fetch_state().await.revision();
 
         report_resolved(&cluster, &[0, 1], revision).await;
@@ -276,11 +276,11 @@ async fn clears_unclean_mark_only_after_three_reports_under_one_group_epoch() {
 async fn keeps_unclean_mark_that_was_raised_after_reported_revision() {
     run_test(async {
         let (cluster, volume_id, session) = start_with_holder(false).await;
-        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.change_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
         let revision = cluster.fetch_state().await.revision();
         cluster.change_volume("disk", VolumeCommand::Unlock).await.unwrap();
         session.attach_volume(volume_id).await.unwrap();
-        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.change_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
 
         report_resolved(&cluster, &[0, 1, 2], revision).await;
         report_resolved(&cluster, &[0, 1, 2], Revision::MAX).await;
@@ -298,7 +298,7 @@ async fn keeps_first_unclean_layer_across_later_unclean_detach() {
         cluster.change_volume("disk", snapshot).await.unwrap();
         holder.attach_volume(volume_id).await.unwrap();
 
-        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.change_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
 
         assert!(cluster.fetch_volume("disk").await.is_chain_unclean(LayerId::ZERO));
     })

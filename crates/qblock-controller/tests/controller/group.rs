@@ -229,7 +229,7 @@ async fn keeps_unclean_mark_whose_pass_is_reported_during_change() {
         let cluster = start_with_empty_nodes().await;
         let volume_id = cluster.create_volume("disk").await;
         let attach_epoch = cluster.create_session("gateway", 1).attach_volume(volume_id).await;
-        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.change_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
         replace_node(&cluster, 1, 0, 3).await.unwrap();
         let revision = cluster.fetch_state().await.revision();
 

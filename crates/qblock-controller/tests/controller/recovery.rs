@@ -384,7 +384,7 @@ async fn refuses_backup_that_would_undo_command() {
     let change_volume = |command| AdminCommand::Volume { name: "disk".into(), command };
     let change_node = |command| AdminCommand::Node { name: "node-0".into(), command };
     for command in [
-        change_volume(VolumeCommand::ForceDetach),
+        change_volume(VolumeCommand::FORCED_DETACH),
         change_volume(VolumeCommand::Set { max_iops: Some(5), max_bandwidth: None, pool: None }),
         change_node(NodeCommand::Drain),
         change_node(NodeCommand::SetQuota { quota_bytes: 3 << 30 }),

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Claim, Holder};
-use crate::VolumeId;
+use super::Claim;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayTable {
@@ -21,7 +20,4 @@ pub struct GatewayTable {
     /// Set from a restore of the whole cluster until all volumes are unlocked. A guest of a volume that
     /// the backup lacks has no claim, so no gateway may write to a new volume by bare name (R23).
     pub locks_new_volumes: bool,
-    /// Maps each deleted or renamed volume and a session that had it open to the name under which
-    /// that session's guest reconnects.
-    pub former_names: BTreeMap<(VolumeId, Holder), String>,
 }

@@ -21,7 +21,6 @@ mod pool;
 mod revocations;
 mod settings;
 mod signed;
-mod takeovers;
 mod update;
 mod volume;
 

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::{Attachment, Claim, Transfer};
 use super::deletion::DeletionIntent;
-use super::takeovers::Takeovers;
 use crate::{AttachEpoch, Ballot, LayerId, Loss, Revision, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,9 +61,6 @@ pub struct VolumeEntry {
     pub first_unclean_layer_id: LayerId,
     /// Attach epoch that the latest revert started. Handles opened before it cannot write.
     pub revert_epoch: AttachEpoch,
-    /// Attach epoch that the latest forced detach started. A client that did not release an earlier
-    /// attachment cannot write through the handles that it had open during that attachment.
-    pub forced_detach_epoch: AttachEpoch,
     pub holder: Option<Holder>,
     pub head_layer_id: LayerId,
     /// Maps each layer that a revert started to the layer below it. Any other layer lies on the
@@ -76,8 +72,6 @@ pub struct VolumeEntry {
     pub parent: Option<Parent>,
     /// Whether the volume had a parent, whose blocks were copied into layer 0 after its seal.
     pub is_flattened: bool,
-    /// Gateways on which a revert or detach was forced. They cannot attach until an unlock.
-    pub locked_gateways: BTreeSet<String>,
     /// Name of the pool whose quota the volume's blocks count against.
     pub pool: Option<String>,
     pub limits: VolumeLimits,
@@ -90,26 +84,13 @@ pub struct VolumeEntry {
     /// multi-attach volume do not change it.
     pub writer_revision: Revision,
     /// If set, only these gateways may write by bare name, until an unlock. The others can have a stale
-    /// guest without a claim, because the volume is older than claims.
+    /// guest without a claim, after an upgrade or a restore of the whole cluster.
     pub permitted_gateways: Option<BTreeSet<String>>,
     /// Whether an ID was issued after the latest bare-name writer of a gateway. A command that needs
     /// the volume closed then waits for no gateway without a claim (W9).
     pub is_used_by_id: bool,
-    /// The session and epoch of the latest attachment, while `holder` is `None`.
-    pub ended_attachment: Option<(Holder, AttachEpoch)>,
-    /// Attach epoch that the latest `Attach` started. A renewal continues that attachment.
+    /// Attach epoch that the latest `AttachWriter` started. A renewal or a fence does not change it.
     pub writer_epoch: AttachEpoch,
-    /// The sessions that had the volume open and were silent when another gateway attached it, each
-    /// with the epoch of that attachment.
-    pub displaced_sessions: BTreeMap<Holder, AttachEpoch>,
-    /// Whether the gateway of `ended_attachment` still has the volume open, as after its shutdown under
-    /// a guest. A rebuild of the controllers restores that open record.
-    pub is_open_after_detach: bool,
-    /// The head layer at the latest unlock under the present name. The clients that had another volume
-    /// open under that name, or another snapshot under the name of a lower layer, were then stopped.
-    pub unlocked_layer_id: Option<LayerId>,
-    /// The gateways to which `unlocked_layer_id` does not apply, because such a client was still connected.
-    pub former_user_names: BTreeSet<String>,
     /// Reads in these scopes fail until the block is overwritten or the losses are accepted (R21).
     pub losses: Vec<Loss>,
     /// The head layer at the latest change of its or an ancestor's `losses`, which can change the blocks
@@ -117,18 +98,9 @@ pub struct VolumeEntry {
     pub loss_layer_id: LayerId,
     /// Grows with each such change, also if the head layer is the same.
     pub loss_change_count: u32,
-    /// Whether a guest of release 0.1.0, which had no open records, can have the volume open.
-    pub has_unrecorded_guests: bool,
-    /// Keyed by the attach epoch that each rebuild of the controllers since the latest unlock started.
-    pub rebuild_takeovers: BTreeMap<AttachEpoch, Takeovers>,
-    /// Random, or 0 for a volume of format version 2. Unlike `volume_id`, it differs in another history
+    /// Random, or 0 for a volume from release 0.2.0 or earlier. Unlike `volume_id`, it differs in another history
     /// and after a restore of the whole cluster.
     pub creation_id: u64,
-    pub unlock_count: u32,
-    /// The gateway sessions whose records the latest unlock has not ended.
-    pub sessions_open_at_unlock: BTreeSet<Holder>,
-    /// The destination of the transfer that was pending after the latest transfer or attachment.
-    pub transfer_destination: Option<String>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address
@@ -139,19 +111,6 @@ pub fn compute_device_bytes(size_bytes: u64) -> u64 {
 }
 
 impl VolumeEntry {
-    /// Returns the session that attached last and the epoch of that attachment, also after its end.
-    pub fn get_last_attachment(&self) -> Option<(&Holder, AttachEpoch)> {
-        let ended = self.ended_attachment.as_ref().map(|(holder, epoch)| (holder, *epoch));
-        self.holder.as_ref().map(|holder| (holder, self.attach_epoch)).or(ended)
-    }
-
-    /// Moves `holder` to `ended_attachment`. Must precede the increment of `attach_epoch`.
-    pub fn remove_holder(&mut self) {
-        if let Some(holder) = self.holder.take() {
-            self.ended_attachment = Some((holder, self.attach_epoch));
-        }
-    }
-
     /// Skips a snapshot that has a deletion intent.
     pub fn find_snapshot(&self, name: &str) -> Option<&Snapshot> {
         self.iter_live_snapshots().find(|snapshot| snapshot.name == name)

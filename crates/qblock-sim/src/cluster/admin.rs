@@ -64,14 +64,14 @@ impl Cluster {
 
     /// Ends the volume's attachment uncleanly and leaves no lock. Every group must have a majority.
     pub async fn end_attachment(&self, name: &str) {
-        let result = self.administer_volume(name, VolumeCommand::ForceDetach).await;
+        let result = self.administer_volume(name, VolumeCommand::FORCED_DETACH).await;
         result.unwrap_or_else(|error| panic!("cannot detach volume {name:?}: {error}"));
         self.administer_volume(name, VolumeCommand::Unlock).await.expect("the volume exists");
     }
 
     /// Like [`Self::end_attachment`], while a group has no majority that could store the fence.
     pub async fn end_attachment_without_majority(&self, name: &str) {
-        let result = self.administer_volume(name, VolumeCommand::ForceDetach).await;
+        let result = self.administer_volume(name, VolumeCommand::FORCED_DETACH).await;
         let is_unfenced = matches!(result, Err(AdminError::FenceFailed { is_committed: true, .. }));
         assert!(is_unfenced, "result={result:?}");
         self.administer_volume(name, VolumeCommand::Unlock).await.expect("the volume exists");

@@ -84,8 +84,8 @@ impl fmt::Display for Message {
                 ListStripes, ReadCopy, CacheCopy, ReadThrough, ReadCommitted;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat,
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
-                ReportClaims, ReportConnections, AttachWriter, PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder,
-                ReportOpenVolumes;
+                ReportClaims, ReportConnections, AttachWriter, PollSession, Detach, RenewAttachment,
+                DeclineRelease, FenceSilentHolder;
             position: StorePositions, ReportPosition;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
             pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;

@@ -120,7 +120,7 @@ impl Driver {
             let deletion =
                 snapshot_name.map(|snapshot_name| VolumeCommand::DeleteSnapshot { snapshot_name });
             // The new attach epoch makes the nodes need the entry. Either command may be refused.
-            for command in deletion.into_iter().chain([VolumeCommand::ForceDetach]) {
+            for command in deletion.into_iter().chain([VolumeCommand::FORCED_DETACH]) {
                 let _ = cluster.administer_volume(&volume.name, command).await;
             }
             let _ = cluster.administer_volume(&volume.name, VolumeCommand::Unlock).await;

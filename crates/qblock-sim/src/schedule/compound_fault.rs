@@ -143,7 +143,7 @@ impl Driver {
             match self.draw_range(0..5) {
                 0 => return,
                 1 => drop(cluster.close_volume(writer, &volume.name).await),
-                2 => _ = self.run_locking_command(volume, VolumeCommand::ForceDetach).await,
+                2 => _ = self.run_locking_command(volume, VolumeCommand::FORCED_DETACH).await,
                 3 => self.change_catalog(FaultKind::Snapshot).await.unwrap_or_default(),
                 _ => {
                     cluster.kill_process(writer);
@@ -196,7 +196,7 @@ impl Driver {
         drop(cluster.write(&holder, &volume.name, self.draw_pages(0.5)));
         self.change_writer();
         if self.draw_bool(0.8) {
-            self.run_locking_command(&volume, VolumeCommand::ForceDetach).await;
+            self.run_locking_command(&volume, VolumeCommand::FORCED_DETACH).await;
         }
         drop(cluster.write(&holder, &volume.name, self.draw_pages(0.5)));
         self.run_burst().await;

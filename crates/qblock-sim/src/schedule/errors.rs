@@ -8,7 +8,7 @@ use std::sync::Arc;
 use qblock_client::admin::AdminError;
 use qblock_client::{ErrorKind, VolumeError};
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{ClusterState, VolumeEntry, VolumeId};
+use qblock_protocol::{AccessRefusal, ClusterState, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
 use super::{AMPLE_SLOT_COUNT, Schedule};
@@ -53,11 +53,14 @@ impl RefusalCauses {
             let volume_id = volume.volume_id;
             let holder_name = volume.holder.as_ref().map(|holder| holder.name.clone());
             self.holder_names.entry(volume_id).or_default().extend(holder_name);
-            let locked_gateways = volume.locked_gateways.iter().cloned();
-            self.locks.extend(locked_gateways.map(|gateway| (volume_id, gateway)));
-            let get_epochs = |entry: &VolumeEntry| (entry.revert_epoch, entry.forced_detach_epoch);
+            let claims = volume.claims.iter().filter(|claim| !claim.state.is_active());
+            self.locks.extend(claims.map(|claim| (volume_id, claim.owner.name.clone())));
+            // Only a command changes the writer revision and leaves no holder.
             let previous = self.volumes.insert(volume_id, volume.clone());
-            if previous.is_some_and(|previous| get_epochs(&previous) != get_epochs(volume)) {
+            if volume.holder.is_none()
+                && previous
+                    .is_some_and(|previous| previous.writer_revision != volume.writer_revision)
+            {
                 self.reverted_ids.insert(volume_id);
             }
         }
@@ -182,11 +185,12 @@ impl ErrorChecker {
                         || !request.informed_node_names.iter().any(|name| is_reachable(name)))
             }
             // A restarted gateway cannot tell a guest of the deleted volume from one of the new one.
-            (VolumeError::Refused(ControlError::VolumeLocked { .. }), _)
-                if causes.has_predecessor(volume) && self.cluster.was_stopped(gateway) =>
-            {
-                *is_write
-            }
+            (
+                VolumeError::Refused(ControlError::AccessRefused(AccessRefusal::NameReused {
+                    ..
+                })),
+                _,
+            ) if causes.has_predecessor(volume) && self.cluster.was_stopped(gateway) => true,
             (_, ErrorKind::InvalidArgument) => false,
             (_, ErrorKind::NotFound) => is_deleted || may_use_other_volume,
             (_, ErrorKind::NotPermitted) => {

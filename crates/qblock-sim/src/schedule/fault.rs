@@ -32,7 +32,7 @@ const METHOD_IDS: &[u16] = &[
     session::StoreFence::ID,
     control::Heartbeat::ID,
     control::PollSession::ID,
-    control::Attach::ID,
+    control::AttachWriter::ID,
     control::Detach::ID,
     control::RenewAttachment::ID,
     control::RegisterNode::ID,

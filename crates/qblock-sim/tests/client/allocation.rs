@@ -117,7 +117,7 @@ fn never_shows_fenced_writes_after_large_discard_that_missed_their_member() {
         })
         .await;
         cluster.kill_process("node-0");
-        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
         let second = open_as(cluster, "second", "disk").await;
 
         second.discard(0, VOLUME_BYTES).await.unwrap();

@@ -293,7 +293,7 @@ fn permits_waiting_writer_and_refuses_previous_holder_after_forced_detach() {
         write_data(&volume, 0, PAGE, 1).await;
         let second = open_as(cluster, "second", "disk").await;
 
-        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
 
         volume.write(0, generate_data(2, PAGE)).await.unwrap_err();
         assert_writes_not_permitted(&volume).await;

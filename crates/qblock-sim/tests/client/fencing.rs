@@ -80,7 +80,7 @@ fn fails_forced_detach_while_holder_is_cut_off_with_majority() {
         write_data(&volume, 0, BLOCK, 1).await;
         isolate_with_two_nodes(cluster, "first");
 
-        assert_fence_fails(cluster, VolumeCommand::ForceDetach, true).await;
+        assert_fence_fails(cluster, VolumeCommand::FORCED_DETACH, true).await;
     });
 }
 
@@ -105,7 +105,7 @@ fn serves_reverted_content_to_reader_that_hears_no_controller() {
 
 #[test]
 fn refuses_writes_of_restarted_gateway_until_unlock() {
-    for command in [create_revert(true), VolumeCommand::ForceDetach] {
+    for command in [create_revert(true), VolumeCommand::FORCED_DETACH] {
         for has_written in [true, false] {
             run_on_three_nodes(async |cluster, _, volume| {
                 create_snapshot(cluster, "disk", "base").await;
@@ -126,7 +126,7 @@ fn refuses_writes_of_restarted_gateway_until_unlock() {
 
 #[test]
 fn locks_no_gateway_that_has_closed_volume() {
-    for command in [create_revert(true), VolumeCommand::ForceDetach] {
+    for command in [create_revert(true), VolumeCommand::FORCED_DETACH] {
         run_on_three_nodes(async |cluster, client, volume| {
             create_snapshot(cluster, "disk", "base").await;
             write_data(&volume, 0, BLOCK, 1).await;
@@ -147,7 +147,7 @@ fn locks_silent_gateway_but_not_its_successor_after_open_has_fenced_it() {
         cluster.pause_process("gateway-0");
         cluster.read("gateway-1", "disk", 0..1).await.unwrap();
 
-        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
 
         let volume = cluster.borrow_state().find_volume("disk").unwrap().clone();
         let claims = Vec::from_iter(volume.claims.iter().map(|it| (&*it.owner.name, it.state)));
@@ -319,7 +319,7 @@ fn seals_cleanly_after_replies_of_previous_leader_are_lost() {
 
 #[test]
 fn refuses_writes_that_were_queued_before_unlock() {
-    for command in [create_revert(true), VolumeCommand::ForceDetach] {
+    for command in [create_revert(true), VolumeCommand::FORCED_DETACH] {
         run_on_three_nodes(async |cluster, _, volume| {
             create_snapshot(cluster, "disk", "base").await;
             let limit = VolumeCommand::Set { max_iops: Some(1), max_bandwidth: None, pool: None };
@@ -384,7 +384,7 @@ fn refuses_write_during_whose_wait_another_client_has_written_and_closed() {
 fn refuses_write_that_arrives_during_lock_and_starts_after_unlock() {
     run_on_three_nodes(async |cluster, _, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
-        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
         assert_writes_not_permitted(&volume).await;
         let stamp = volume.create_stamp();
         sleep(Duration::from_secs(1)).await;

@@ -342,7 +342,7 @@ fn admits_write_directly_after_forced_detach_of_another_client() {
             message.is_to("second") && message.is_reply::<PollSession>()
         });
         let write_after_detach = async {
-            cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+            cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
             write_data(&volume, 0, BLOCK, 1).await;
         };
         let deliver_replies = async {
@@ -441,7 +441,7 @@ fn permits_reuse_of_name_after_guest_of_deleted_volume_has_closed_it() {
 fn keeps_record_of_unlocked_gateway_when_lock_of_another_is_lifted() {
     run_with_writer(false, async |cluster| {
         cluster.read("gateway-1", "disk", 0..1).await.unwrap();
-        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
         cluster.close_volume("gateway-0", "disk").await.unwrap();
         restart_gateway(cluster, "gateway-1");
         sleep(Duration::from_secs(10)).await;
@@ -457,7 +457,7 @@ fn keeps_record_of_unlocked_gateway_when_lock_of_another_is_lifted() {
 #[test]
 fn refuses_transfer_to_locked_gateway() {
     run_with_writer(false, async |cluster| {
-        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
         cluster.write("gateway-1", "disk", 0..1).await.unwrap();
 
         let result = cluster.administer_volume("disk", create_transfer("gateway-0")).await;
@@ -477,7 +477,7 @@ fn withdraws_transfer_at_forced_detach() {
         let destination = open_as(cluster, "second", "disk").await;
         cluster.administer_volume("disk", create_transfer("second")).await.unwrap();
 
-        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
 
         let third = open_as(cluster, "third", "disk").await;
         write_data(&third, 0, BLOCK, 2).await;

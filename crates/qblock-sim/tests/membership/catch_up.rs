@@ -27,7 +27,7 @@ async fn abandon_write(cluster: &Cluster, gateway: &'static str, holder: &str) {
     drop(cluster.write(gateway, VOLUME, 0..PAGES_PER_BLOCK as u64));
     wait_until_true(|| list_states(cluster, holder)[0].ballot > old_ballot).await;
     cluster.kill_process(gateway);
-    cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+    cluster.administer_volume(VOLUME, VolumeCommand::FORCED_DETACH).await.unwrap();
 }
 
 /// A second vote for the lower record would make it look committed.
@@ -64,7 +64,7 @@ fn takes_fence_from_members_when_no_heartbeat_delivers_it() {
         cluster.network().add_rule(RuleAction::Drop, move |message| {
             message.is_reply::<Heartbeat>() && message.is_to(&joining)
         });
-        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume(VOLUME, VolumeCommand::FORCED_DETACH).await.unwrap();
         read_block(&cluster, READER, 0).await;
 
         drain_node(&cluster, &roles.leaving).await;

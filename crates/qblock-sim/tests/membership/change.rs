@@ -244,7 +244,7 @@ fn joining_node_takes_fence_and_absence_floor() {
         cluster.network().add_rule(RuleAction::Drop, Message::is_request::<ReportResolved>);
         drop_requests::<Read>(&cluster, &roles.leaving);
         cluster.kill_process(WRITER);
-        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume(VOLUME, VolumeCommand::FORCED_DETACH).await.unwrap();
         cluster.write(READER, VOLUME, get_first_page(1)).await.unwrap();
         assert_eq!(read_block(&cluster, READER, 2).await, 0);
         let volume = cluster.borrow_state().find_volume(VOLUME).unwrap().clone();

@@ -146,7 +146,7 @@ fn purges_tombstones_at_once_after_unclean_mark_is_cleared() {
         // The controllers clear the mark only once every node has reported the volume as resolved.
         network.add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
         // An unlock would wait for `silence_timeout`, after which the nodes count as down.
-        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume(VOLUME, VolumeCommand::FORCED_DETACH).await.unwrap();
         network.remove_rule(purge_rule);
         sleep(OBSERVATION_PERIOD).await;
         assert_eq!(sum_counters(&cluster, "drops_purged"), 0);

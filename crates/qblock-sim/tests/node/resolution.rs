@@ -62,7 +62,7 @@ fn recovers_lost_commit_marks_without_prepare() {
 fn hides_dead_writers_record_after_read_without_its_holder_and_stores_no_entries() {
     Cluster::run(create_options(100, 2), async |cluster| {
         abandon_write_on_stopped_node(&cluster).await;
-        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume(VOLUME, VolumeCommand::FORCED_DETACH).await.unwrap();
 
         let values = cluster.read(READER, VOLUME, convert_to_pages(1..400)).await.unwrap();
 
@@ -92,8 +92,9 @@ fn clears_many_unclean_marks_in_few_report_rounds() {
         sleep(Duration::from_millis(8)).await;
         cluster.cut_power(WRITER);
 
-        let detach =
-            async |name| cluster.administer_volume(name, VolumeCommand::ForceDetach).await.unwrap();
+        let detach = async |name| {
+            cluster.administer_volume(name, VolumeCommand::FORCED_DETACH).await.unwrap()
+        };
         join_all(names.iter().map(|name| detach(name))).await;
 
         assert!(count_unclean_volumes(&cluster) > 0);

@@ -67,10 +67,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     session: StoreFence;
     control: AddBlockLoss, ListOutdatedClients,
         ListCandidates, BeginChanges, RecordOutcomes,
-        RaiseEpochs, ReportResolved, ReportEndedSessions, CheckSilentUsers, Reattach,
-        PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
-        FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
-        RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild,
+        RaiseEpochs, ReportResolved, PollSession, Detach, RenewAttachment, DeclineRelease,
+        FenceSilentHolder, RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild,
         FetchStoredDeletions;
     upgrade: GetUpgradeStatus, FinalizeUpgrade;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;

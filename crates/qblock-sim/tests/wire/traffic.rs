@@ -199,9 +199,10 @@ async fn run_client(client: Client) {
 async fn run_operator(admin: Admin) {
     for (index, node_name) in NODE_NAMES.into_iter().cycle().enumerate() {
         let snapshot = VolumeCommand::CreateSnapshot { snapshot_name: format!("snapshot-{index}") };
-        for (node_command, volume_command) in
-            [(NodeCommand::Drain, snapshot), (NodeCommand::CancelDrain, VolumeCommand::ForceDetach)]
-        {
+        for (node_command, volume_command) in [
+            (NodeCommand::Drain, snapshot),
+            (NodeCommand::CancelDrain, VolumeCommand::FORCED_DETACH),
+        ] {
             let _ = admin.change_node(node_name, node_command).await;
             let _ = admin.change_volume(VOLUME_NAME, volume_command).await;
             let _ = admin.change_volume(VOLUME_NAME, VolumeCommand::Unlock).await;

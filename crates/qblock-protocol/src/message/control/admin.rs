@@ -183,8 +183,6 @@ pub enum VolumeCommand {
         /// Defaults to the calling gateway, else the only one that can run the guest.
         source_name: Option<String>,
     },
-    /// Like a forced `Detach` of all gateways.
-    ForceDetach,
     CreateSnapshot {
         snapshot_name: String,
     },
@@ -235,6 +233,12 @@ pub enum VolumeCommand {
     AcceptLosses {
         loss_change_count: u32,
     },
+}
+
+impl VolumeCommand {
+    pub const FORCED_DETACH: Self = Self::Detach { gateway_name: None, is_forced: true };
+    #[expect(non_upper_case_globals)]
+    pub const ForceDetach: Self = Self::FORCED_DETACH;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

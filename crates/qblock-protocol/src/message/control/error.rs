@@ -73,11 +73,6 @@ pub enum ControlError {
     )]
     VolumeOpen { name: String, client_names: Vec<String> },
     #[error(
-        "volume {name:?} is locked on {gateway_name:?} after a revert, a forced detach or the reuse \
-         of its name; stop the guest that used it there, and run `qblock volume unlock`"
-    )]
-    VolumeLocked { name: String, gateway_name: String },
-    #[error(
         "volume {name:?} may be open on the gateways {gateway_names:?}, which do not reply; start or \
          reconnect them, run `qblock gateway remove` for one that is gone, or add --force"
     )]

@@ -24,13 +24,12 @@ pub use self::admin::{
     VolumeCommand,
 };
 pub use self::attachment::{
-    Attach, AttachReply, CheckSilentUsers, ClientState, DeclineRelease, Detach, FenceSilentHolder,
-    HandleOrigin, HolderAction, HolderRequest, ListOpenVolumes, OpenTarget, OpenTargets,
-    OpenVolumes, PollReply, PollSession, Reattach, RenewAttachment, RenewSession,
-    ReportEndedSessions, ReportOpenVolumes, UserCheck,
+    AttachReply, DeclineRelease, Detach, FenceSilentHolder, HolderAction, HolderRequest,
+    OpenTarget, OpenTargets, PollReply, PollSession, RenewAttachment, RenewSession,
 };
 pub use self::claims::{
-    AttachWriter, ClaimChange, ClaimStatus, Connections, ReportClaims, ReportConnections,
+    AttachWriter as Attach, AttachWriter, ClaimChange, ClaimStatus, Connections, ReportClaims,
+    ReportConnections,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
@@ -79,18 +78,12 @@ define_methods! {
 
     125: ReportClaims => ControlReply<SignedUpdate>, [Admin, Gateway];
     126: AttachWriter => ControlReply<AttachReply>, [Admin, Gateway];
-    138: ReportConnections => ControlReply<()>, [Admin, Gateway];
-    127: ReportEndedSessions => ControlReply<()>, [Admin, Gateway];
-    128: CheckSilentUsers => ControlReply<UserCheck>, [Admin, Gateway];
-    129: Reattach => ControlReply<AttachReply>, [Admin, Gateway];
     130: PollSession => ControlReply<PollReply>, [Admin, Gateway];
-    131: Attach => ControlReply<AttachReply>, [Admin, Gateway];
     132: Detach => ControlReply<SignedUpdate>, [Admin, Gateway];
     133: RenewAttachment => ControlReply<AttachReply>, [Admin, Gateway];
     134: DeclineRelease => ControlReply<()>, [Admin, Gateway];
     135: FenceSilentHolder => ControlReply<SignedUpdate>, [Admin, Gateway];
-    136: ReportOpenVolumes => ControlReply<()>, [Admin, Gateway];
-    137: ListOpenVolumes => ControlReply<OpenVolumes>, [Admin, Monitor];
+    138: ReportConnections => ControlReply<()>, [Admin, Gateway];
     139: RenewSession => ControlReply<()>, [Admin, Gateway];
 
     140: PrepareRebuild => ControlReply<Vec<String>>, [Admin];
