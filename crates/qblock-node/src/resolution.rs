@@ -256,8 +256,9 @@ async fn resolve_entry(replica: &Replica, key: BlockKey, state: &BlockState) -> 
         .voter
         .get_voting_group(replica.voter.compute_group_id(key))
         .map(|group| group.epoch);
+    let (lower_bound, holder) = (get_highest_ballot(state), replica.identity.get_member());
     let mut result =
-        replica.cluster.resolve_block(key, get_highest_ballot(state), stored_epoch).await;
+        replica.cluster.resolve_with_holder(key, lower_bound, stored_epoch, holder).await;
     if let Ok(Resolution { ballot, .. }) = result {
         assert!(ballot > get_highest_ballot(state), "key={key} ballot={ballot:?} state={state:?}");
     }

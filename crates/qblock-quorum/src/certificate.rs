@@ -4,6 +4,7 @@
 //! still has a holder. With two, the stored position exposes the rollback before the node votes again.
 //! See `journal/certificates.md`.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,12 +12,14 @@ use futures::StreamExt;
 use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::Vote;
-use qblock_protocol::message::position::WitnessIds;
+use qblock_protocol::message::position::{MAX_WITNESS_COUNT, StoreOnWitnesses, WitnessIds};
 use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{Member, NodeId, guard};
+use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
 
+use crate::position_queue::is_same_boot;
 use crate::{CertificateError, Cluster};
 
 /// After its second vote, a decision waits for the third as long as it has taken so far, within these
@@ -39,6 +42,11 @@ impl VoterPosition {
 
     pub fn to_vote<T>(self, value: T) -> Vote<T> {
         Vote { position: self.position, witness_ids: self.witness_ids, value }
+    }
+
+    /// Returns whether `witness` is this position or an earlier one of the same boot.
+    pub fn covers_position(self, witness: Witness) -> bool {
+        is_same_boot(self.to_witness(), witness) && witness.position <= self.position
     }
 
     pub fn to_witness(self) -> Witness {
@@ -73,14 +81,9 @@ impl Cluster {
         voters: &[VoterPosition],
         policy: WitnessPolicy,
     ) -> Result<Certificate, CertificateError> {
-        let store_on_witnesses = async |voter: &VoterPosition| match policy {
-            WitnessPolicy::IfResponsive if guard!("R20.read-without-witnesses") => {
-                Ok(self.try_store_on_witnesses(voter).await)
-            }
-            _ => self.store_on_witnesses(voter).await.map(|()| true),
-        };
         let positions = Vec::from_iter(voters.iter().map(|voter| voter.to_witness()));
-        let witnesses = try_join_all(voters.iter().map(store_on_witnesses));
+        let witnesses =
+            try_join_all(voters.iter().map(|voter| self.reach_witnesses(voter, policy)));
         let ((), results) = try_join(self.store_on_voters(&positions), witnesses).await?;
         Ok(if results.contains(&false) {
             Certificate::WithoutWitnesses
@@ -110,6 +113,37 @@ impl Cluster {
             result?;
         }
         Ok(())
+    }
+
+    /// Returns whether a majority of the witnesses has stored the position. If they fail or are silent,
+    /// the voter tries too: the leader replaces no witness that only this process cannot reach.
+    async fn reach_witnesses(
+        self: &Rc<Self>,
+        voter: &VoterPosition,
+        policy: WitnessPolicy,
+    ) -> Result<bool, CertificateError> {
+        let mut attempt = pin!(self.store_on_witnesses(voter));
+        let error = match timeout(self.compute_witness_timeout(voter), &mut attempt).await {
+            Ok(Ok(())) => return Ok(true),
+            Ok(Err(error)) => Some(error),
+            Err(_) => None,
+        };
+        let request = StoreOnWitnesses { witness: voter.to_witness() };
+        let is_forwarded = async {
+            guard!("R20.voter-forwards")
+                && matches!(self.call_node(voter.member.node_id, &request).await, Ok(true))
+        };
+        let is_optional =
+            policy == WitnessPolicy::IfResponsive && guard!("R20.read-without-witnesses");
+        match error {
+            _ if is_optional => Ok(is_forwarded.await),
+            Some(error) => is_forwarded.await.then_some(true).ok_or(error),
+            None => tokio::select! {
+                biased;
+                true = is_forwarded => Ok(true),
+                result = attempt => result.map(|()| true),
+            },
+        }
     }
 
     /// Asks a majority of the witnesses, and another one for each that fails or is late.
@@ -146,15 +180,19 @@ impl Cluster {
         Ok(())
     }
 
-    /// Returns whether a majority of the witnesses has stored the position. Does not wait for one that
-    /// has been silent for `SILENT_MEMBER_TIMEOUT`.
-    async fn try_store_on_witnesses(self: &Rc<Self>, voter: &VoterPosition) -> bool {
-        let mut silences: Vec<_> =
+    /// Returns whether a majority of the witnesses has stored the position. Does not wait for silent ones.
+    pub async fn try_store_on_witnesses(self: &Rc<Self>, voter: &VoterPosition) -> bool {
+        let attempt = timeout(self.compute_witness_timeout(voter), self.store_on_witnesses(voter));
+        matches!(attempt.await, Ok(Ok(())))
+    }
+
+    /// Returns the time until a majority of the witnesses has been silent for `SILENT_MEMBER_TIMEOUT`.
+    fn compute_witness_timeout(&self, voter: &VoterPosition) -> Duration {
+        let mut silences: SmallVec<[_; MAX_WITNESS_COUNT]> =
             voter.witness_ids.iter().map(|&node_id| self.get_holder_silence(node_id)).collect();
         silences.sort_unstable();
         let majority_silence = silences.get(silences.len() / 2).copied().unwrap_or_default();
-        let duration = SILENT_MEMBER_TIMEOUT.saturating_sub(majority_silence);
-        matches!(timeout(duration, self.store_on_witnesses(voter)).await, Ok(Ok(())))
+        SILENT_MEMBER_TIMEOUT.saturating_sub(majority_silence)
     }
 
     /// Call it at the second vote of a decision that started at `start_time`. Returns the time until

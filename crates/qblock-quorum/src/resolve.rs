@@ -59,13 +59,37 @@ impl Cluster {
     ) -> Result<Resolution, QuorumError> {
         let context = self.create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
         let context = VoteContext { witness_policy, ..context };
-        match self.run_phases(&context, key, lower_bound, stored_epoch).await {
+        self.resolve_above_promises(&context, key, lower_bound, stored_epoch, None).await
+    }
+
+    /// Like [`Self::resolve_block`], but also awaits the promise of `holder`, so that its record is not
+    /// given up. A read without witnesses may have returned it before the other voter was restored (R20).
+    pub async fn resolve_with_holder(
+        self: &Rc<Self>,
+        key: BlockKey,
+        lower_bound: Ballot,
+        stored_epoch: Option<GroupEpoch>,
+        holder: Option<Member>,
+    ) -> Result<Resolution, QuorumError> {
+        let context = self.create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
+        self.resolve_above_promises(&context, key, lower_bound, stored_epoch, holder).await
+    }
+
+    async fn resolve_above_promises(
+        self: &Rc<Self>,
+        context: &VoteContext,
+        key: BlockKey,
+        lower_bound: Ballot,
+        stored_epoch: Option<GroupEpoch>,
+        holder: Option<Member>,
+    ) -> Result<Resolution, QuorumError> {
+        match self.run_phases(context, key, lower_bound, stored_epoch, holder).await {
             // The caller did not know the members' promises, so this is not yet contention.
             // A writer's retry is, and the member that holds it resolves it if the writer fails.
             Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. })
                 if rejected.promise.get_rejection_count() == 0 =>
             {
-                self.run_phases(&context, key, rejected.promise, stored_epoch).await
+                self.run_phases(context, key, rejected.promise, stored_epoch, holder).await
             }
             result => result,
         }
@@ -83,7 +107,7 @@ impl Cluster {
         stored_epoch: Option<GroupEpoch>,
     ) -> Result<Resolution, QuorumError> {
         let start_time = Instant::now();
-        let result = self.run_phases(context, key, lower_bound, stored_epoch).await;
+        let result = self.run_phases(context, key, lower_bound, stored_epoch, None).await;
         if let Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. }) = &result
             && rejected.promise.round > 1
         {
@@ -100,6 +124,7 @@ impl Cluster {
         key: BlockKey,
         lower_bound: Ballot,
         stored_epoch: Option<GroupEpoch>,
+        holder: Option<Member>,
     ) -> Result<Resolution, QuorumError> {
         let header = context.to_header();
         let ballot = lower_bound
@@ -116,6 +141,12 @@ impl Cluster {
         };
         self.record_attempt(context.group_id, &states);
         let mut states = states?;
+        if holder.is_some_and(|holder| states.iter().all(|&(member, _)| member != holder)) {
+            let Some((member, Ok(state))) = votes.receive_vote().await else {
+                return Err(QuorumError::Undecided(key));
+            };
+            states.push((member, state));
+        }
         let result = self.commit_highest_record(context, key, ballot, &states).await;
         // A pending record whose only payload is damaged would block the register forever. The
         // other two members are also a majority, and they hold any record that was committed.

@@ -1,6 +1,7 @@
 //! The Paxos register on the old replica set that decides whether a change is activated or aborted.
 //!
-//! Each phase needs a certificate (R20).
+//! Each phase needs a certificate (R20). An abort does without silent witnesses, because reads wait for
+//! it if one of the change's two voters is down.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -175,6 +176,11 @@ async fn collect_votes(
             (node_id, proposals, request_votes(replica, node_id, ballot, proposals).await)
         })
         .collect();
+    let policy = match ballot != DecisionBallot::ACTIVATION && guard!("R20.abort-without-witnesses")
+    {
+        true => WitnessPolicy::IfResponsive,
+        false => WitnessPolicy::Required,
+    };
     let mut positions = BTreeMap::<NodeId, VoterPosition>::new();
     // Many changes share a pair of voters, whose positions are stored once.
     let (mut attempts, mut is_pair_stored) = (FuturesUnordered::new(), BTreeMap::new());
@@ -203,8 +209,7 @@ async fn collect_votes(
                 QUORUM_SIZE => *is_pair_stored.entry(node_ids.clone()).or_insert_with(|| {
                     let voters = Vec::from_iter(node_ids.iter().map(|node_id| positions[node_id]));
                     attempts.push(async move {
-                        let attempt =
-                            replica.cluster.certify_votes(&voters, WitnessPolicy::Required);
+                        let attempt = replica.cluster.certify_votes(&voters, policy);
                         (node_ids, attempt.await.is_ok())
                     });
                     false

@@ -21,6 +21,7 @@ mod stage;
 mod state;
 mod validation;
 mod vote_queue;
+mod witnesses;
 
 use std::rc::Rc;
 
@@ -55,6 +56,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
             state::handle_push_state(&session.acceptor, session.connection.peer(), request).await;
             cast_member_vote(&session.acceptor).await
         })
+        .route(bind_handler(replica, witnesses::handle_store_on_witnesses))
         .route(bind_handler(replica, state::handle_push_signed_state))
         .route(bind_handler(replica, read::handle_list_stripes))
         .route_with_responder(bind_vote_handler(read::handle_read))

@@ -15,6 +15,7 @@ define_methods! {
     271: ReportPosition => Option<PositionReceipt>, [Node];
     272: ConfirmStart => bool, [Admin];
     273: FetchPosition => Option<ReportPosition>, [Node];
+    277: StoreOnWitnesses => bool, [Admin, Node, Gateway];
 }
 
 pub const MAX_WITNESS_COUNT: usize = 3;
@@ -80,6 +81,13 @@ impl<'de> Deserialize<'de> for WitnessIds {
 pub struct StorePositions {
     pub history_id: Option<HistoryId>,
     pub positions: Vec<Witness>,
+}
+
+/// Asks a voter to store its own position on a majority of its witnesses, because the sender cannot
+/// reach them. The reply says whether that position, or a later one of the same boot, is durable there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StoreOnWitnesses {
+    pub witness: Witness,
 }
 
 /// Sent by a node to its partners and witnesses. The receiver replaces its stored position of the

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{Accept, Commit, Vote};
-use qblock_protocol::message::position::StorePositions;
+use qblock_protocol::message::position::{StoreOnWitnesses, StorePositions};
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{Ballot, BlockKey, NodeId, REPLICA_COUNT};
 use rustc_hash::FxHashMap;
@@ -19,10 +19,11 @@ pub(crate) struct CertificateLog {
     /// The latest identifier of each node that has replied.
     node_ids: FxHashMap<Rc<str>, NodeId>,
     votes: FxHashMap<(BlockKey, Ballot), Vec<Vote<NodeId>>>,
-    /// The positions of each `StorePositions`, by connection and call.
+    /// The positions of each `StorePositions` and `StoreOnWitnesses`, by connection and call.
     requests: FxHashMap<(u64, u64), Vec<Witness>>,
-    /// The highest sequence that a holder has confirmed, by holder, voter and `boot_id`.
-    stored_sequences: FxHashMap<(NodeId, NodeId, u32), u64>,
+    /// The highest sequence that a holder has confirmed, by holder, voter and `boot_id`. No holder
+    /// stands for the majority of witnesses that a voter has confirmed.
+    stored_sequences: FxHashMap<(Option<NodeId>, NodeId, u32), u64>,
 }
 
 impl CertificateLog {
@@ -48,12 +49,11 @@ impl CertificateLog {
             self.requests.insert(call_id, positions);
         } else if let Some(results) = message.decode_reply::<StorePositions>() {
             let Some(holder_id) = self.find_sender_id(cluster, message) else { return };
-            let positions = self.requests[&call_id].iter().zip(results);
-            for (Witness { member, position }, _) in positions.filter(|&(_, is_stored)| is_stored) {
-                let key = (holder_id, member.node_id, position.boot_id);
-                let sequence = self.stored_sequences.entry(key).or_default();
-                *sequence = position.sequence.max(*sequence);
-            }
+            self.record_results(call_id, Some(holder_id), results);
+        } else if let Some(StoreOnWitnesses { witness }) = message.decode_request() {
+            self.requests.insert(call_id, vec![witness]);
+        } else if let Some(is_stored) = message.decode_reply::<StoreOnWitnesses>() {
+            self.record_results(call_id, None, vec![is_stored]);
         } else if let Some(Commit { marks }) = message.decode_request()
             && !message.sender.starts_with("node-")
         {
@@ -65,6 +65,20 @@ impl CertificateLog {
                     message.sender
                 );
             }
+        }
+    }
+
+    fn record_results(
+        &mut self,
+        call_id: (u64, u64),
+        holder_id: Option<NodeId>,
+        results: Vec<bool>,
+    ) {
+        let positions = self.requests[&call_id].iter().zip(results);
+        for (Witness { member, position }, _) in positions.filter(|&(_, is_stored)| is_stored) {
+            let key = (holder_id, member.node_id, position.boot_id);
+            let sequence = self.stored_sequences.entry(key).or_default();
+            *sequence = position.sequence.max(*sequence);
         }
     }
 
@@ -80,9 +94,11 @@ impl CertificateLog {
                 let key = (holder_id, vote.value, vote.position.boot_id);
                 self.stored_sequences.get(&key) >= Some(&vote.position.sequence)
             };
-            is_holder(vote.value)
-                && is_holder(other_id)
-                && (vote.witness_ids.is_empty() || vote.witness_ids.is_majority(is_holder))
+            is_holder(Some(vote.value))
+                && is_holder(Some(other_id))
+                && (vote.witness_ids.is_empty()
+                    || vote.witness_ids.is_majority(|node_id| is_holder(Some(node_id)))
+                    || is_holder(None))
         };
         let is_pair = |first: &Vote<NodeId>, second: &Vote<NodeId>| {
             first.value != second.value

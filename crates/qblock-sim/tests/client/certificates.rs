@@ -273,6 +273,27 @@ fn does_not_wait_for_one_silent_witness() {
 }
 
 #[test]
+fn writes_through_voter_if_only_client_cannot_reach_witnesses() {
+    run_fixture(async |fixture @ Fixture { cluster, volume, voters, .. }| {
+        let mut names = cluster.list_node_names();
+        names.retain(|name| !voters.contains(name));
+        cluster
+            .network()
+            .add_partition(&["first"], &Vec::from_iter(names.iter().map(String::as_str)));
+        let first_duration = measure_duration(write_data(volume, 0, BLOCK, 2)).await;
+
+        let duration = measure_duration(write_data(volume, 0, BLOCK, 3)).await;
+
+        assert!(first_duration < 2 * SILENT_MEMBER_TIMEOUT, "first_duration={first_duration:?}");
+        assert!(duration < Duration::from_millis(100), "duration={duration:?}");
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, |message| {
+            message.is_request::<StorePositions>() && !message.is_from("first")
+        });
+        fixture.assert_awaits_rule(rule_id, write_data(volume, 0, BLOCK, 4)).await;
+    });
+}
+
+#[test]
 fn completes_write_after_leader_has_replaced_witnesses() {
     run_fixture(async |fixture @ Fixture { cluster, volume, voters, .. }| {
         fixture.stop_third_member();
