@@ -8,7 +8,7 @@ use qblock_client::{ErrorKind, Volume};
 use qblock_protocol::message::block::{Accept, AcceptMode, Commit, Prepare};
 use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::pending_limit::{SetPendingLimit, SuspendPendingLimit};
-use qblock_protocol::{Content, PageMask, Pages, Record, RecordKind, Version};
+use qblock_protocol::{Content, GroupId, PageMask, Pages, Record, RecordKind, Version};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
@@ -237,9 +237,15 @@ fn reads_blocks_missed_by_member_that_fills_after_revoking_their_credits() {
             message.is_from("writer") && message.is_to("node-2")
         });
         let two_phase_stripe_count = client.get_counters().two_phase_stripe_count;
-        let blocks = (1..=14).map(|index| (&volume, index * STRIPE));
+        // The largest burst that takes one phase. The recovery reserve alone does not cover it.
+        let grantor = cluster.get_node("node-2").unwrap().get_member().unwrap();
+        let group = *cluster.borrow_state().get_group(GroupId::ZERO).unwrap();
+        let get_limit = |name| cluster.get_node(name).unwrap().get_pending_limit(grantor, &group);
+        let block_count = u64::from(get_limit("node-0").min(get_limit("node-1")));
+        assert!(block_count > 12, "block_count={block_count}");
+        let blocks = (1..=block_count).map(|index| (&volume, index * STRIPE));
         let acknowledged_blocks = crash_during_burst(cluster, blocks.collect()).await;
-        assert_eq!(acknowledged_blocks.len(), 14);
+        assert_eq!(acknowledged_blocks.len() as u64, block_count);
         assert_eq!(client.get_counters().two_phase_stripe_count, two_phase_stripe_count);
 
         // New blocks win their race with the resolution of the pending ones.

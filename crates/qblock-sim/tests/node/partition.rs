@@ -62,6 +62,7 @@ fn reads_block_after_restart_of_both_members() {
         for name in ["node-0", "node-1"] {
             cluster.cut_power(name);
             cluster.start_process(name);
+            cluster.confirm_node(name).await;
         }
         sleep(Duration::from_secs(30)).await;
 
