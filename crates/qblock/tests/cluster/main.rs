@@ -34,3 +34,5 @@ mod separate_machines;
 mod space;
 mod stored_cluster;
 pub mod support;
+#[cfg(feature = "synthetic")]
+mod upgrade;

@@ -5,20 +5,32 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::SystemTime;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
 
 use qblock::launcher::{ClusterLayout, LocalCluster};
 use qblock_nbd::ErrorCode;
 use qblock_protocol::{ClusterId, Role};
 use qblock_rpc::CertificateAuthority;
+use serde_json::Value;
 
-use crate::support::{MIB, TIMEOUT, TestCluster, generate_data};
+use crate::support::{MIB, TIMEOUT, TestCluster, TestVolume, generate_data, wait_until};
 
-/// Starts a cluster with new addresses and keys on the data directories in `archive_name`.
+const CONTROLLER_NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+const NODE_NAMES: [&str; 3] = ["node-0", "node-1", "node-2"];
+
 fn start_stored_cluster(archive_name: &str) -> TestCluster {
+    let cluster = extract_stored_cluster(archive_name, 1);
+    cluster.run("cluster up --detach");
+    cluster
+}
+
+/// Creates a stopped cluster with new addresses and keys on the data directories in `archive_name`.
+fn extract_stored_cluster(archive_name: &str, gateway_count: u32) -> TestCluster {
     let cluster = TestCluster::prepare();
     let layout = ClusterLayout {
         node_count: 3,
+        gateway_count,
         quota_bytes: 16 * MIB as u64,
         group_count: Some(8),
         nbd_port: 0,
@@ -29,7 +41,6 @@ fn start_stored_cluster(archive_name: &str) -> TestCluster {
     cluster
         .run_script(&format!("tar --extract --touch --file {}", shell_words::quote(&archive_path)));
     replace_credentials(&cluster, read_cluster_id(&cluster.get_data_path("node-0")));
-    cluster.run("cluster up --detach");
     cluster
 }
 
@@ -94,6 +105,11 @@ fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_rele
     check_cluster_with_pool_and_lock("cluster-0.2.0.tar.gz");
 }
 
+#[test]
+fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_format_version_3() {
+    check_cluster_with_pool_and_lock("cluster-v3.tar.gz");
+}
+
 fn check_cluster_with_pool_and_lock(archive_name: &str) {
     let cluster = start_stored_cluster(archive_name);
 
@@ -120,14 +136,189 @@ fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_release_
     check_killed_full_cluster("full-cluster-0.2.0.tar.gz");
 }
 
-fn check_killed_full_cluster(archive_name: &str) {
-    let cluster = start_stored_cluster(archive_name);
+#[test]
+fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_format_version_3() {
+    check_killed_full_cluster("full-cluster-v3.tar.gz");
+}
 
-    assert_expected_content(&cluster, "full");
+#[test]
+fn reads_every_byte_and_overwrites_after_killing_conversion_of_full_clusters() {
+    for release in ["v1", "0.2.0", "v3"] {
+        let cluster = extract_stored_cluster(&format!("full-cluster-{release}.tar.gz"), 1);
+
+        kill_repeated_starts(&cluster);
+
+        cluster.run("cluster up --detach");
+        check_full_cluster(&cluster);
+    }
+}
+
+/// Each start continues on the files of the previous one and runs longer, the last past an election.
+fn kill_repeated_starts(cluster: &TestCluster) {
+    let mut duration = Duration::from_millis(10);
+    while duration < Duration::from_secs(3) {
+        let processes = CONTROLLER_NAMES.iter().chain(&NODE_NAMES).map(|name| {
+            let (role, _) = name.split_once('-').unwrap();
+            // That directory is not on tmpfs, so each kill counts as a reboot.
+            let options = format!("--config cluster/{name}/config.toml --runtime-directory .");
+            cluster.start_service(&format!("{role} run --cluster cluster/{name} {options}"))
+        });
+        let mut processes = Vec::from_iter(processes);
+        sleep(duration);
+        assert!(processes.iter_mut().all(|process| process.0.try_wait().unwrap().is_none()));
+        duration = duration.mul_f64(rand::random_range(1.1..1.6));
+    }
+}
+
+fn check_killed_full_cluster(archive_name: &str) {
+    check_full_cluster(&start_stored_cluster(archive_name));
+}
+
+fn check_full_cluster(cluster: &TestCluster) {
+    assert_expected_content(cluster, "full");
 
     let data = generate_data(1, MIB);
     cluster.open_volume(0, "full").write_all(1000, &data);
     cluster.run("cluster down");
     cluster.run("cluster up --detach");
     cluster.open_volume(0, "full").assert_content(1000, &data);
+}
+
+#[test]
+fn converts_catalog_on_controller_that_first_needs_snapshot_of_its_earlier_format() {
+    for release in ["v1", "0.2.0", "v3"] {
+        let cluster = extract_stored_cluster(&format!("lagging-{release}.tar.gz"), 1);
+
+        // The lagging controller must take part in every commit.
+        CONTROLLER_NAMES[..2]
+            .iter()
+            .chain(&NODE_NAMES)
+            .for_each(|name| cluster.start_process(name));
+        cluster.run_until_success("volume create first --size 1MiB");
+        // Only it has that commit now, so it must lead.
+        cluster.kill_process("controller-1");
+        cluster.start_process("controller-2");
+        cluster.run_until_success("volume clone late@last clone");
+
+        cluster.run("cluster up --detach");
+        assert_eq!(cluster.wait_for_health("ok")["volume_count"], 4, "release={release}");
+        assert_expected_content(&cluster, "early");
+        assert_expected_content(&cluster, "late");
+    }
+}
+
+#[test]
+fn lists_volume_that_forced_rebuild_of_format_version_3_has_omitted() {
+    let cluster = start_stored_cluster("omitted-v3.tar.gz");
+
+    cluster.run_until_success("volume info late");
+
+    wait_until(|| cluster.run_fsck(), |report| report["block_count"] == 4);
+    assert_expected_content(&cluster, "early");
+    assert_expected_content(&cluster, "late");
+    cluster.open_volume(0, "late").write_all(0, &generate_data(1, MIB));
+}
+
+/// Returns each volume's claims and transfer.
+fn fetch_access(cluster: &TestCluster) -> Value {
+    let names = ["displaced", "locked", "migrating", "reverted", "stopped"];
+    Value::from_iter(names.map(|name| {
+        let volume = cluster.run_json(&format!("volume info {name}"));
+        let claims = volume["claims"].as_array().unwrap().iter();
+        let claims =
+            Value::from_iter(claims.map(|claim| format!("{}={}", claim["client"], claim["state"])));
+        (name, Value::from([claims, volume["transfer"].clone()]))
+    }))
+}
+
+#[track_caller]
+fn assert_write_refused(cluster: &TestCluster, gateway_index: usize, name: &str) {
+    let result = cluster.open_volume(gateway_index, name).write(0, &generate_data(1, 4096));
+    let code = result.err().and_then(|error| error.get_code());
+    assert_eq!(code, Some(ErrorCode::NotPermitted), "gateway_index={gateway_index} name={name}");
+}
+
+/// Checks what both results of `scripts/generate-catalog-fixture` have in common.
+fn check_stale_guests(cluster: &TestCluster) {
+    for (gateway_index, name) in [(2, "displaced"), (0, "locked"), (1, "reverted")] {
+        assert_write_refused(cluster, gateway_index, name);
+    }
+    for name in [
+        "clone",
+        "closed",
+        "displaced",
+        "locked",
+        "migrating",
+        "reused",
+        "reverted",
+        "stopped",
+        "written",
+    ] {
+        assert_expected_content(cluster, name);
+    }
+    cluster.assert_fails("volume delete stopped --yes", "gateway-2");
+    for (gateway_index, name) in [(0, "written"), (2, "stopped"), (0, "displaced")] {
+        cluster.open_volume(gateway_index, name).write_all(0, &generate_data(1, MIB));
+    }
+}
+
+#[test]
+fn keeps_guests_of_format_version_3_through_killed_conversion_and_later_rebuild() {
+    let cluster = extract_stored_cluster("catalog-v3.tar.gz", 4);
+    kill_repeated_starts(&cluster);
+    CONTROLLER_NAMES.iter().chain(&NODE_NAMES).for_each(|name| cluster.start_process(name));
+    cluster.run_until_success("volume create probe --size 1MiB");
+    let access = fetch_access(&cluster);
+    // Only the controllers knew this guest.
+    assert!(access["migrating"][0][1].as_str().unwrap().contains("reader"), "{access}");
+
+    for name in CONTROLLER_NAMES {
+        cluster.kill_process(name);
+        cluster.run_until_success(&format!("volume create without-{name} --size 1MiB"));
+        assert_eq!(fetch_access(&cluster), access, "name={name}");
+        cluster.start_process(name);
+    }
+    for name in CONTROLLER_NAMES {
+        cluster.kill_process(name);
+        fs::remove_dir_all(cluster.get_data_path(name)).unwrap();
+    }
+    CONTROLLER_NAMES.iter().for_each(|name| cluster.start_process(name));
+    cluster.run_until_success("controller rebuild --yes");
+
+    assert_eq!(fetch_access(&cluster), access);
+    cluster.run("cluster up --detach");
+    check_stale_guests(&cluster);
+}
+
+#[test]
+fn refuses_stale_guests_and_deletes_obsolete_files_of_format_version_3() {
+    let cluster = extract_stored_cluster("catalog-v3.tar.gz", 4);
+    let paths =
+        ["gateway-0/nbd-clients", "gateway-0/witness-table", "controller-0/data/witness-table"]
+            .map(|path| cluster.path().join(path));
+    assert!(paths.iter().all(|path| path.exists()));
+
+    cluster.run("cluster up --detach");
+
+    assert!(!paths.iter().any(|path| path.exists()));
+    check_stale_guests(&cluster);
+    assert_eq!(cluster.run_json("status")["holds"][0]["scope"]["rack"], "rack-0");
+    assert!(TestVolume::connect(&cluster.get_gateway_address(1), "reused").is_err());
+    cluster.open_volume(1, "migrating").write_all(0, &generate_data(1, MIB));
+    cluster.open_volume(3, "clone").write_all(0, &generate_data(1, MIB));
+}
+
+#[test]
+fn permits_only_recorded_holders_of_release_0_2_until_unlock() {
+    let cluster = extract_stored_cluster("catalog-0.2.0.tar.gz", 4);
+
+    cluster.run("cluster up --detach");
+
+    check_stale_guests(&cluster);
+    let writers = [(1, "reused"), (3, "clone"), (2, "displaced"), (1, "reverted")];
+    writers.iter().for_each(|&(index, name)| assert_write_refused(&cluster, index, name));
+    cluster.run("volume unlock --all");
+    for (gateway_index, name) in writers {
+        cluster.open_volume(gateway_index, name).write_all(0, &generate_data(1, MIB));
+    }
 }
