@@ -47,6 +47,8 @@ def run_test():
             cluster.binary = os.environ["QBLOCK"]
             cluster.start_processes(*controller_names)
         cluster.start_processes("node-1", "node-2", "gateway-0")
+        if IS_UPGRADE:
+            cluster.run_command("node", "confirm", "node-1", "node-2", "--yes")
         if not wait_until(
             lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["down", "up", "up"], 20
         ):

@@ -38,12 +38,12 @@ impl StateMachine {
         volume_id: VolumeId,
         context: CommandContext,
     ) -> CommandResult {
-        let name = self.get_incomplete_volume(volume_id)?.name.clone();
+        let VolumeEntry { name, attach_epoch, .. } = self.get_incomplete_volume(volume_id)?.clone();
         let output =
             self.apply_volume_command(name, VolumeCommand::Delete { is_forced: false }, context)?;
         if let Some(volume) = self.cluster().get_volume(volume_id)
             && volume.is_deleting()
-            && volume.attach_epoch == AttachEpoch::ZERO
+            && attach_epoch == AttachEpoch::ZERO
         {
             self.delete_volume(VolumeEntry::clone(volume));
         }

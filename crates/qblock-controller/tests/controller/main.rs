@@ -3,6 +3,7 @@
 mod attachment;
 mod catalog;
 mod claims;
+mod cluster_restore;
 mod deletion;
 mod group;
 mod harness;

@@ -4,6 +4,7 @@ mod admission;
 mod catch_up;
 mod change;
 mod clones;
+mod cluster_restore;
 mod damaged_write;
 mod full_member;
 mod full_table;
