@@ -8,9 +8,10 @@ use qblock_protocol::message::control::{AdminCommand, ControlError, VolumeComman
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::sleep;
 
+use crate::attachment::partition_first_client_from_controllers;
 use crate::support::{
-    BLOCK, VOLUME_BYTES, assert_content, create_config, create_options, create_snapshot,
-    create_volume, generate_data, get_error_kind, open_as, run_on_three_nodes, run_scenario,
+    BLOCK, VOLUME_BYTES, assert_content, assert_zeros, create_config, create_options,
+    create_snapshot, create_volume, get_error_kind, open_as, run_on_three_nodes, run_scenario,
     write_data,
 };
 
@@ -37,15 +38,15 @@ fn neither_reads_nor_writes_volume_whose_cached_name_was_given_to_another() {
             isolate_first_client(cluster, node_names);
             cluster.administer_volume("disk", create_rename("archive")).await.unwrap();
             cluster.administer_volume("restored", create_rename("disk")).await.unwrap();
-            let head = client.open_volume("disk").await.unwrap();
-            let snapshot = client.open_volume("disk@base").await.unwrap();
+            for export in ["disk", "disk@base"] {
+                assert_eq!(get_error_kind(client.open_volume(export).await), Some(ErrorKind::Io));
+            }
 
             cluster.network().remove_faults();
+            partition_first_client_from_controllers(cluster);
 
-            let expected = Some(ErrorKind::NotFound);
-            assert_eq!(get_error_kind(snapshot.read(0, 1).await), expected);
-            assert_eq!(get_error_kind(head.write(0, generate_data(2, BLOCK)).await), expected);
-            assert_eq!(get_error_kind(head.read(0, 1).await), expected);
+            assert_zeros(&client.open_volume("disk").await.unwrap(), 0, BLOCK).await;
+            assert_eq!(get_error_kind(client.open_volume("disk@base").await), Some(ErrorKind::Io));
             assert_content(&open_as(cluster, "second", "archive").await, 0, &data).await;
         });
     }
@@ -62,11 +63,11 @@ fn reads_no_other_volume_after_learning_only_second_of_two_renames() {
         cluster.administer_volume("target", create_rename("archive")).await.unwrap();
         cluster.administer_volume("disk", create_rename("target")).await.unwrap();
         client.cluster().merge_state(cluster.borrow_state().select_entries([], [volume_id]));
-        let outdated = client.open_volume("target").await.unwrap();
+        assert_eq!(get_error_kind(client.open_volume("target").await), Some(ErrorKind::Io));
 
         cluster.network().remove_faults();
+        partition_first_client_from_controllers(cluster);
 
-        assert_eq!(get_error_kind(outdated.read(0, 1).await), Some(ErrorKind::NotFound));
         assert_content(&client.open_volume("target").await.unwrap(), 0, &data).await;
     });
 }

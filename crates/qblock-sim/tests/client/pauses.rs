@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::block::Accept;
-use qblock_protocol::message::control::Attach;
+use qblock_protocol::message::control::AttachWriter;
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
@@ -50,7 +50,7 @@ fn repeats_write_whose_calls_time_out_during_pause() {
 fn repeats_first_write_whose_attachment_times_out_during_pause() {
     run_with_gateway(async |cluster| {
         cluster.read(GATEWAY, VOLUME, 0..1).await.unwrap();
-        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Attach>);
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<AttachWriter>);
         let write = cluster.write(GATEWAY, VOLUME, 0..16);
 
         pause_gateway(&cluster, || cluster.network().remove_faults()).await;
@@ -111,9 +111,7 @@ fn refuses_writes_that_have_waited_through_pause_and_takeover() {
     check_waiting_writes_after_takeover(true);
 }
 
-/// An open bug; see `journal/bug-paused-gateway-writes-after-takeover.md`.
 #[test]
-#[should_panic(expected = "waiting writes followed the takeover")]
 fn refuses_writes_that_have_waited_through_takeover_without_reaching_leader() {
     check_waiting_writes_after_takeover(false);
 }

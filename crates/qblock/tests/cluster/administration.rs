@@ -71,6 +71,10 @@ fn lets_second_gateway_write_only_after_transfer_or_forced_detach() {
     assert_eq!(cluster.run_json("volume info disk")["holder"], "gateway-1");
     cluster.assert_fails("volume delete disk --yes", "gateway-1");
     cluster.run("volume detach disk --force");
+    for locked in [&first, &second] {
+        assert_eq!(locked.write(0, &data).unwrap_err().get_code(), Some(ErrorCode::NotPermitted));
+    }
+    cluster.run("volume unlock disk");
     first.write(8192, &data).unwrap();
 }
 

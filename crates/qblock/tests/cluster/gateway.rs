@@ -1,11 +1,13 @@
 //! `gateway run`: listeners, exports, reconnection and shutdown.
 
+use std::fs;
 use std::os::unix::net::UnixDatagram;
 use std::process::Stdio;
 
 use futures::future::{join, try_join_all};
 use qblock::launcher::Signal;
 use qblock_nbd::{Address, ErrorCode};
+use serde_json::json;
 
 use crate::support::{
     KillOnDrop, MIB, TIMEOUT, TestCluster, TestVolume, generate_data, wait_until,
@@ -23,6 +25,7 @@ fn listens_on_unix_socket_by_default_and_refuses_unsafe_listeners() {
 
     wait_until(|| TestVolume::connect(&socket, "disk").is_ok(), |&is_ready| is_ready);
     cluster.assert_fails("gateway run", "nbd.sock");
+    cluster.assert_fails("gateway run --socket second.sock", "another gateway runs in");
     cluster.assert_fails("gateway run --listen 0.0.0.0:0", "--tls-directory");
     cluster.assert_fails("gateway run --listen 127.0.0.1:0 --tls-directory none", "ca-cert.pem");
     TestVolume::connect(&socket, "disk").unwrap().assert_content(0, &data);
@@ -36,6 +39,8 @@ fn explains_why_an_export_is_unavailable() {
     for (export_name, expected_text) in [
         ("", "no default export"),
         ("missing", "no volume is named \"missing\""),
+        ("disk/1234", "is not an attachment ID"),
+        ("disk/0000000000001234", "was revoked or never issued"),
         ("disk@missing", "has no snapshot \"missing\""),
     ] {
         let error =
@@ -103,6 +108,71 @@ fn accepts_writes_after_reconnect_while_controllers_are_down() {
         volume.write_all(data.len(), &data);
         volume.assert_content(0, &data.repeat(2));
     }
+}
+
+#[test]
+fn opens_export_once_storage_has_started_after_gateway() {
+    let cluster = TestCluster::start("--nodes 3");
+    let data = generate_data(1, 4096);
+    cluster.create_volume("disk", "1MiB").write_all(0, &data);
+    cluster.kill_all_processes();
+    cluster.start_process("gateway-0");
+    let address = cluster.get_gateway_address(0);
+
+    let guest = std::thread::spawn(move || TestVolume::connect(&address, "disk").unwrap());
+    let read_log = || fs::read_to_string(cluster.resolve_path("cluster/gateway-0/log")).unwrap();
+    wait_until(read_log, |log| log.contains("NBD client waits for the cluster"));
+    cluster.run("cluster up --detach");
+
+    let volume = guest.join().unwrap();
+    volume.assert_content(0, &data);
+    volume.write_all(0, &data);
+}
+
+/// The names spread over the workers, whose count changes at the restart.
+#[test]
+fn reports_claims_that_killed_gateway_has_opened_without_leader() {
+    let cluster = TestCluster::start("--nodes 3");
+    let names = ["a", "b", "c", "d", "e", "f"];
+    for name in names {
+        cluster.run(&format!("volume create {name} --size 1M"));
+    }
+    let controller_names = ["controller-0", "controller-1", "controller-2"];
+    controller_names.iter().for_each(|name| cluster.kill_process(name));
+    let _volumes = names.map(|name| cluster.open_volume(0, name));
+    cluster.kill_process("gateway-0");
+    controller_names.iter().for_each(|name| cluster.start_process(name));
+
+    let _gateway = cluster.start_service("gateway run --cluster cluster/gateway-0 --threads 3");
+
+    for name in names {
+        let get_users = || cluster.run_json(&format!("volume info {name}"))["open_on"].take();
+        wait_until(get_users, |users| *users == json!(["gateway-0"]));
+    }
+}
+
+#[test]
+fn refuses_stale_guest_after_restart_of_gateway_with_admin_certificate() {
+    let cluster = TestCluster::start("--nodes 3");
+    let (socket, data) = (Address::Unix(cluster.path().join("nbd.sock")), generate_data(1, 4096));
+    let start_gateway = || {
+        let gateway = cluster.start_service("gateway run --threads 1");
+        wait_until(|| TestVolume::connect(&socket, "quickstart").is_ok(), |&is_ready| is_ready);
+        (gateway, TestVolume::connect(&socket, "disk").unwrap())
+    };
+    cluster.run("volume create disk --size 1M");
+    let (gateway, volume) = start_gateway();
+    volume.write_all(0, &generate_data(2, 4096));
+    drop(gateway);
+    let replacement = cluster.open_volume(0, "disk");
+    replacement.write_all(0, &data);
+    replacement.disconnect();
+
+    let (_gateway, volume) = start_gateway();
+
+    let error = volume.write(0, &generate_data(3, 4096)).unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::NotPermitted));
+    volume.assert_content(0, &data);
 }
 
 #[test]

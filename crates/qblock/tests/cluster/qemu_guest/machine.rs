@@ -5,35 +5,42 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Once;
 
 use qblock_nbd::Address;
 use serde_json::{Value, json};
 
 use crate::support::{KillOnDrop, TIMEOUT, wait_until};
 
+static PREPARATION: Once = Once::new();
+
 /// Builds QEMU's launcher, the kernel and the initramfs, and returns their directory.
 pub fn prepare_guest() -> PathBuf {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/qemu-guest/prepare");
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("qemu-guest");
-    let output = Command::new(script).arg(&directory).output().unwrap();
-    assert!(output.status.success(), "output={output:?}");
+    PREPARATION.call_once(|| {
+        let output = Command::new(script).arg(&directory).output().unwrap();
+        assert!(output.status.success(), "output={output:?}");
+    });
     directory
 }
 
 pub struct VirtualMachine {
     console: BufReader<UnixStream>,
     monitor: BufReader<UnixStream>,
-    _process: KillOnDrop,
+    process: KillOnDrop,
 }
 
 impl VirtualMachine {
-    /// Starts QEMU with the export `volume_name` as `/dev/vda`.
+    /// Starts QEMU with `export_name` as `/dev/vda`. A request fails after `reconnect_seconds` without a
+    /// connection.
     ///
     /// The error policy is QEMU's default, so any error but `ENOSPC` reaches the guest.
     pub fn start(
         guest_directory: &Path,
         gateway_address: &Address,
-        volume_name: &str,
+        export_name: &str,
+        reconnect_seconds: u32,
         extra_arguments: &str,
     ) -> Self {
         let Address::Tcp(address) = gateway_address else { panic!("expected a TCP address") };
@@ -44,7 +51,8 @@ impl VirtualMachine {
              -chardev socket,id=console,fd=0 -serial chardev:console \
              -chardev socket,id=monitor,fd=1 -mon chardev=monitor,mode=control \
              -blockdev driver=nbd,node-name=disk,server.type=inet,server.host={host},\
-             server.port={port},export={volume_name},discard=unmap,reconnect-delay=120 \
+             server.port={port},export={export_name},discard=unmap,\
+             reconnect-delay={reconnect_seconds} \
              -device virtio-blk-pci,drive=disk {extra_arguments}"
         );
         let (console, qemu_console) = create_channel();
@@ -56,7 +64,7 @@ impl VirtualMachine {
             .stdin(qemu_console)
             .stdout(qemu_monitor)
             .spawn();
-        let mut machine = Self { console, monitor, _process: KillOnDrop(process.unwrap()) };
+        let mut machine = Self { console, monitor, process: KillOnDrop(process.unwrap()) };
         machine.call_monitor("qmp_capabilities", json!({}));
         machine
     }
@@ -103,6 +111,12 @@ impl VirtualMachine {
     pub fn run_command(&mut self, command: &str) {
         self.send_command(command);
         self.wait_for_success();
+    }
+
+    /// Ends QEMU as a poweroff does, with `NBD_CMD_DISC`.
+    pub fn quit(mut self) {
+        self.call_monitor("quit", json!({}));
+        self.process.0.wait().unwrap();
     }
 
     /// `destination` must have been started with `-incoming`.

@@ -1,6 +1,7 @@
 //! A Linux guest that writes and verifies files on a clone while the cluster changes beneath it.
 
 mod machine;
+mod ownership;
 
 use qblock::launcher::Signal;
 use qblock_nbd::ErrorCode;
@@ -26,7 +27,7 @@ fn guest_survives_node_kill_gateway_restart_migration_and_full_cluster() {
     let cluster = TestCluster::start("--nodes 4 --quota 128MiB --gateways 2");
     let start_machine = |gateway_index, extra_arguments| {
         let address = cluster.get_gateway_address(gateway_index);
-        VirtualMachine::start(&guest_directory, &address, "workstation", extra_arguments)
+        VirtualMachine::start(&guest_directory, &address, "workstation", 120, extra_arguments)
     };
     cluster.run_script(
         "mkdir files
