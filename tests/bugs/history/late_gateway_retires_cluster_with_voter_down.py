@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A stopped cluster returns to one backup, and becomes healthy. A gateway with its old `witness-table` then starts
+"""A stopped cluster returns to one backup, and becomes healthy. A gateway that was not restored then starts
 while one voter of its last writes is stopped for 15 s. All controllers run.
 
 Expected: data written after the restore stays readable. --control leaves that node running.
@@ -33,7 +33,6 @@ def check_product(is_control):
     with IsolatedCluster("--nodes", 3, "--groups", 16, "--quota", "64MiB", "--gateways", 2) as cluster:
         restored_names = [name for name in cluster.names if name != "gateway-1"]
         paths = [f"{cluster.directory}/{name}" for name in restored_names]
-        # This write gives the table a row of node-1 that precedes the backup.
         cluster.stop_process("node-2", signal.SIGTERM)
         open_export("quickstart", 1).pwrite(b"z" * MIB, 0)
         start_processes(cluster, ["node-2"])
@@ -47,7 +46,12 @@ def check_product(is_control):
         for path in paths:
             shutil.rmtree(path)
             os.rename(f"{path}.backup", path)
-        start_processes(cluster, restored_names)
+        cluster.run_qblock("cluster", "restore", "--new-history")
+        for name in restored_names:
+            cluster.start_process(name)
+        cluster.run_qblock("controller", "rebuild", "--yes")
+        cluster.run_qblock("volume", "unlock", "--all")
+        cluster.wait_until_healthy()
         open_export("quickstart").pwrite(b"b" * MIB, 0)
         if not is_control:
             cluster.stop_process("node-2", signal.SIGTERM)

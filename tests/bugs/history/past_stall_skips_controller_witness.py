@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The controllers were paused for 1.5 s during one write. 15 s later, the next write with two votes does not await them.
+"""The controllers were paused for 1.5 s during one write. Another write with two votes follows 15 s later.
 
 node-2 is down, and each controller file write takes 50 ms. All processes crash after the acknowledgement, node-0 is restored from an
 image of its machine, and the writing gateway stays down. All controllers run during that write and during node-0's start.
@@ -64,6 +64,7 @@ def check_product(is_control):
             print(f"write_seconds={time.monotonic() - start_time:.3f}")
         for name in list(cluster.processes):
             cluster.stop_process(name)
+        cluster.erase_memory("node-0")
         shutil.rmtree(path)
         os.rename(f"{path}.image", path)
         for name in controllers:

@@ -2,13 +2,14 @@
 """node-0 and node-1 acknowledge a write while node-2 and the controllers are down. All stop, and node-0 is restored with
 its witness file. Without node-1, a guest on gateway-1 zeroes the written blocks. node-1 then returns.
 
-Expected: the blocks still read as zeros.
+Expected: the zeros wait for node-1, or the blocks still read as zeros after its return.
 --control: node-0 is not restored.
 """
 
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from exports import open_export
 from isolated_cluster import IsolatedCluster, run_reproduction
@@ -17,6 +18,11 @@ BLOCK_BYTES = 1 << 16
 BLOCK_COUNT = 2
 PROBE_OFFSET = 15 * BLOCK_BYTES
 OBSERVATION_SECONDS = 12
+
+
+def write_zeros(guest):
+    guest.pwrite(b"\3" * BLOCK_BYTES, PROBE_OFFSET)
+    guest.pwrite(bytes(BLOCK_BYTES * BLOCK_COUNT), 0)
 
 
 def check_product(is_control):
@@ -32,7 +38,7 @@ def check_product(is_control):
         for name in controllers:
             cluster.stop_process(name)
         cluster.send_signal("node-0", signal.SIGSTOP)
-        shutil.copytree(directory, f"{directory}.image")
+        shutil.copytree(directory, f"{directory}.image", symlinks=True)
         cluster.send_signal("node-0", signal.SIGCONT)
         guest.pwrite(b"\2" * BLOCK_BYTES * BLOCK_COUNT, 0)
         for name in ("gateway-0", "node-0", "node-1"):
@@ -41,13 +47,16 @@ def check_product(is_control):
             cluster.stop_process(name)
         if not is_control:
             shutil.rmtree(directory)
-            shutil.copytree(f"{directory}.image", directory)
+            shutil.copytree(f"{directory}.image", directory, symlinks=True)
+            cluster.erase_memory("node-0")
         for name in [*controllers, "node-0", "node-2", "gateway-1"]:
             cluster.start_process(name)
         guest = open_export("quickstart", 1)
-        guest.pwrite(b"\3" * BLOCK_BYTES, PROBE_OFFSET)
-        guest.pwrite(bytes(BLOCK_BYTES * BLOCK_COUNT), 0)
-        cluster.start_process("node-1")
+        with ThreadPoolExecutor(1) as executor:
+            writes = executor.submit(write_zeros, guest)
+            wait([writes], OBSERVATION_SECONDS)
+            cluster.start_process("node-1")
+            writes.result()
         deadline = time.monotonic() + OBSERVATION_SECONDS
         while True:
             values = [guest.pread(BLOCK_BYTES, index * BLOCK_BYTES)[0] for index in range(BLOCK_COUNT)]

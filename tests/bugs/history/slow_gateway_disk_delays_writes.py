@@ -1,6 +1,7 @@
 """One node is stopped, and the syncs of a gateway's system disk take 0.7 s. Expected: writes do not wait for them.
 
---stalled makes them take 3 s, and expects only the first one to stall writes.
+--stalled makes them take 3 s.
+--controllers delays each write and sync of the controllers instead.
 --without-controllers stops the controllers after the first write.
 """
 
@@ -30,24 +31,23 @@ def use_tmpfs():
 
 
 def check_product(_):
-    is_stalled = "--stalled" in sys.argv
     with use_tmpfs(), IsolatedCluster("--nodes", 3, "--quota", "64MiB") as cluster:
         cluster.stop_process("node-1", signal.SIGTERM)
         guest, slow_count = open_export("quickstart"), 0
+        guest.pwrite(b"a" * 4096, 0)
         if "--without-controllers" in sys.argv:
-            guest.pwrite(b"a" * 4096, 0)
             for name in cluster.list_names("controller"):
                 cluster.stop_process(name)
-        with delay_calls(cluster.processes["gateway-0"], "fdatasync", 3000 if is_stalled else 700):
+        with contextlib.ExitStack() as stack:
+            for name in cluster.list_names("controller" if "--controllers" in sys.argv else "gateway"):
+                delay_ms = 3000 if "--stalled" in sys.argv else 700
+                stack.enter_context(delay_calls(cluster.processes[name], "pwrite64,fdatasync,fsync", delay_ms))
             for _ in range(20):
                 start_time = time.monotonic()
                 guest.pwrite(b"a" * 4096, 0)
                 slow_count += time.monotonic() - start_time > 0.6
                 time.sleep(0.4)
-            stall_count = cluster.read_log("gateway-0").count("the witness table has stalled")
-    if is_stalled:
-        return stall_count == 1, f"stall_count={stall_count}"
-    return slow_count < 3, f"{slow_count} of 20 writes waited for the gateway's disk"
+    return slow_count == 0, f"{slow_count} of 20 writes waited for the slow disks"
 
 
 run_reproduction(check_product)

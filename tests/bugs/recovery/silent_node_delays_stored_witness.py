@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 """node-0 and node-1 acknowledge an overwrite, and all processes crash. node-0 is restored with its witness file, and
-node-1 stays down. The writing gateway starts before the nodes. Its table also lists node-3, which is drained and paused.
+node-1 stays down. The writing gateway starts before the nodes. node-3, the only witness, is drained and paused.
 
-Expected (B1, C8): the gateway presents its witness before node-0 votes, so no read returns the old content.
+Expected (B1, C8): node-0 does not vote, so no read returns the old content.
 With --control, node-3 is killed instead of paused.
-With --without-controllers, the controllers miss the overwrite, so that the gateway is its only witness.
+With --without-controllers, the controllers miss the overwrite.
 """
 
 import shutil
@@ -27,7 +27,7 @@ from local_cluster import (
 )
 
 OLD_GENERATION, NEW_GENERATION = 1, 2
-IS_GATEWAY_ONLY_WITNESS = "--without-controllers" in sys.argv
+ARE_CONTROLLERS_DOWN = "--without-controllers" in sys.argv
 
 
 def start_concurrently(cluster, *names):
@@ -47,7 +47,6 @@ def run_test():
     with LocalCluster("--quota", "64MiB", "--nodes", 4, "--racks", 4, "--groups", 16, "--gateways", 2) as cluster:
         cluster.kill_processes("node-2", "monitor-0", "gateway-1", signal_number=signal.SIGTERM)
         handle = cluster.open_volume("quickstart")
-        # These writes with two votes add node-3 to the table.
         write_generation(handle, OLD_GENERATION, 16)
         cluster.start_processes("node-2")
         cluster.run_command("node", "drain", "node-3")
@@ -58,7 +57,7 @@ def run_test():
             handle.pwrite(create_block(0, OLD_GENERATION), 0)
             time.sleep(1)
         time.sleep(1.5)
-        if IS_GATEWAY_ONLY_WITNESS:
+        if ARE_CONTROLLERS_DOWN:
             cluster.kill_processes(*CONTROLLERS)
         witness_path = cluster.directory / "node-0" / "witness"
         cluster.send_signal("node-0", signal.SIGSTOP)
@@ -66,20 +65,18 @@ def run_test():
         shutil.copy(witness_path, f"{witness_path}.image")
         cluster.send_signal("node-0", signal.SIGCONT)
         handle.pwrite(create_block(0, NEW_GENERATION), 0)
-        cluster.kill_processes(*[] if IS_GATEWAY_ONLY_WITNESS else CONTROLLERS, "gateway-0", "node-0", "node-1")
+        cluster.kill_processes(*[] if ARE_CONTROLLERS_DOWN else CONTROLLERS, "gateway-0", "node-0", "node-1")
         cluster.send_signal("node-3", signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
         cluster.restore_image("node-0", "image")
+        cluster.reboot_machines("node-0")
         shutil.copy(f"{witness_path}.image", witness_path)
 
         for process in start_concurrently(cluster, *CONTROLLERS, "gateway-1"):
             process.communicate()
         time.sleep(3)
         cluster.start_processes("gateway-0")
-        time.sleep(0 if IS_GATEWAY_ONLY_WITNESS else 1)
+        time.sleep(0 if ARE_CONTROLLERS_DOWN else 1)
         start_concurrently(cluster, "node-0", "node-2")
-        if IS_GATEWAY_ONLY_WITNESS:
-            # The gateway has 500 ms for this, and node-3 delays its `Hello` by 5 s.
-            wait_until(lambda: "lacks a stored witness" in (cluster.directory / "node-0/log").read_text(), 1)
         if read_first_block(cluster.open_volume("quickstart", 1), 12) != OLD_GENERATION:
             return None
         cluster.send_signal("node-3", signal.SIGCONT)
