@@ -122,6 +122,7 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
             if let Some(witness) = replica.identity.early_witness.take() {
                 check_witness(replica, witness);
             }
+            replica.log.position_files().update_runtime_file();
         }
         Ok(Err(ControlError::IncarnationMismatch { current })) => {
             let registration = Registration::Requested { request_id, replaces: Some(current) };

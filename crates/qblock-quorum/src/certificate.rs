@@ -110,6 +110,10 @@ impl Cluster {
             }
         }
         while let Some(result) = calls.next().await {
+            if result.is_err() && guard!("R9.relay-for-comparison") {
+                // Voters that cannot reach each other have yet to compare their latest boots.
+                voters.iter().for_each(|voter| self.start_relay(voter.member.node_id));
+            }
             result?;
         }
         Ok(())

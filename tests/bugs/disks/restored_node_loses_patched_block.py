@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """While node-2 and the controllers are down, node-0's machine is imaged, and node-0 and node-1 acknowledge an overwrite
-of a block. All processes crash, and node-0 is restored. Another gateway overwrites the block's first page before node-1 starts.
+of a block. All processes crash, and node-0 is restored. Another gateway starts to overwrite the block's first page before node-1 starts.
 
 Expected (B1): the other pages have the acknowledged content once node-1 is back. --control: no restore.
 """
@@ -8,12 +8,17 @@ Expected (B1): the other pages have the acknowledged content once node-1 is back
 import shutil
 import signal
 import sys
-import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from test_cluster import TestCluster, run_main, write_pages
 
 OLD_ID, NEW_ID, PATCH_ID = 1, 2, 3
-TIMEOUT_SECONDS = 5
+TIMEOUT_SECONDS = 15
+
+
+def write_patch(cluster):
+    cluster.run_qblock("volume", "detach", "quickstart", "--force", check=False)
+    return cluster.open_volume().send_request("write", 0, 1, PATCH_ID)[0]
 
 
 def run_scenario():
@@ -34,19 +39,16 @@ def run_scenario():
             shutil.rmtree(f"{node_directory}/data")
             shutil.copytree(image_directory, f"{node_directory}/data")
             shutil.copy(f"{image_directory}.witness", f"{node_directory}/witness")
+            cluster.reboot_machines(["node-0"])
         cluster.start_processes([*controller_names, "node-0", "node-2", "gateway-1"], check=False)
         cluster.select_gateway("gateway-1")
-        connection = cluster.open_volume()
-        patch_error, _ = connection.send_request("write", 0, 1, PATCH_ID)
-        cluster.start_processes(["node-1"], check=False)
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while True:
-            cluster.run_qblock("fsck", check=False)
-            error, values = connection.send_request("read", 0, 16)
-            content = error or {OLD_ID: "old", NEW_ID: "new"}.get(values[-1], "wrong")
-            if content == "new" or time.monotonic() > deadline:
-                return content == "new", f"{patch_error=}; last page after node-1's return and fsck: {content}"
-            time.sleep(0.2)
+        with ThreadPoolExecutor() as executor:
+            patch = executor.submit(write_patch, cluster)
+            wait([patch], TIMEOUT_SECONDS)
+            cluster.start_processes(["node-1"], check=False)
+        error, values = cluster.open_volume().send_request("read", 0, 16)
+        is_correct = not patch.result() and not error and (values[0], values[-1]) == (PATCH_ID, NEW_ID)
+        return is_correct, f"patch_error={patch.result()}; after node-1's return: {error or values}"
 
 
 run_main(run_scenario)

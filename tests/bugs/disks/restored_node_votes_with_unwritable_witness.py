@@ -40,7 +40,7 @@ def mount_system_disk(directory):
     os.mkdir(directory)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "none", directory], check=True)
     for name in os.listdir(other_directory):
-        transfer_file = os.symlink if name in ("data", "log", "pid") else shutil.move
+        transfer_file = os.symlink if name in ("data", "log", "pid", "runtime") else shutil.move
         transfer_file(f"{other_directory}/{name}", f"{directory}/{name}")
     with open(f"{directory}/filler", "wb") as file:
         file.write(bytes(0 if options.control else shutil.disk_usage(directory).free))
@@ -68,15 +68,18 @@ def run_scenario():
         cluster.run_qblock("cluster", "down")
         shutil.rmtree(data_directory)
         shutil.copytree(image_directory, data_directory)
+        cluster.reboot_machines(["node-0"])
         cluster.start_processes(cluster.list_names("controller")[: options.controllers])
         cluster.start_processes(["node-0", "node-2", "gateway-0"], check=False)
         first_result = read_block(cluster)
+        # Without the link, the node would only wait for node-1.
+        is_detected = "rolled back" in cluster.read_log("node-0")
         cluster.run_qblock("cluster", "up", "--detach")
         time.sleep(4)
         last_result = read_block(cluster)
         subprocess.run(["umount", "--lazy", mount_directory], check=True)
-        return first_result not in ("old", "wrong") and last_result == "new", (
-            f"read before node-1 and the other controllers started: {first_result}; afterwards: {last_result}"
+        return is_detected and first_result not in ("old", "wrong") and last_result == "new", (
+            f"{is_detected=}; read before node-1 and the other controllers started: {first_result}; afterwards: {last_result}"
         )
 
 

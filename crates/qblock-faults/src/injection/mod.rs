@@ -146,13 +146,26 @@ impl<'a> Injector<'a> {
             self.end_faults(step, |name| name.role == Role::Controller).await?;
         }
         self.workload.recorder.log_event("all processes are running");
+        self.confirm_rebooted_nodes(step).await?;
 
         if let Some((_, undo_command)) = &commands {
             self.run_command(undo_command).await?;
         }
-        if step.faults.iter().any(|(_, fault)| fault.loses_data()) {
+        if step.faults.iter().any(|(_, fault)| fault.loses_data() || fault.is_power_loss()) {
             sleep(STATUS_LAG).await;
             self.wait_until_all_vote().await?;
+        }
+        Ok(())
+    }
+
+    /// Three nodes have no witnesses, so one that has rebooted while another lost its data waits for
+    /// the operator (R9).
+    async fn confirm_rebooted_nodes(&self, step: &Step) -> Result<()> {
+        let faults = || step.faults.iter().filter(|(name, _)| name.role == Role::Node);
+        if self.node_count == 3 && faults().any(|(_, fault)| fault.loses_data()) {
+            for (name, _) in faults().filter(|(_, fault)| *fault == Fault::PowerLoss) {
+                self.run_command(&format!("node confirm {name} --yes")).await?;
+            }
         }
         Ok(())
     }
@@ -183,8 +196,12 @@ impl<'a> Injector<'a> {
             process.wait_for_exit().await?;
             match fault {
                 Fault::Wipe => process.delete_data()?,
-                Fault::Rollback => process.restore_data()?,
-                _ if fault.is_power_loss() => self.apply_power_loss(&self.disks[&name], fault),
+                Fault::Rollback if self.rng.borrow_mut().random() => process.restore_data()?,
+                Fault::Rollback => process.restore_machine()?,
+                _ if fault.is_power_loss() => {
+                    process.erase_runtime_files()?;
+                    self.apply_power_loss(&self.disks[&name], fault);
+                }
                 _ => {}
             }
         }
@@ -244,7 +261,7 @@ impl<'a> Injector<'a> {
         Ok(())
     }
 
-    /// Until a process that lost its data has caught up, one more fault can remove a majority.
+    /// Until a process has caught up after a reboot or a loss of its data, one more fault can remove a majority.
     async fn wait_until_all_vote(&self) -> Result<()> {
         let is_caught_up = |status: &Value| {
             let is_voting =

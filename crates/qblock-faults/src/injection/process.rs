@@ -98,13 +98,16 @@ impl Process<'_> {
         self.wait_for_exit().await
     }
 
-    /// Kills the process, copies its data directory, and starts it again.
+    /// Kills the process, copies its data directory and any witness file, and starts it again.
     pub async fn back_up_data(&self) -> Result<()> {
         self.send_signal(Signal::KILL)?;
         self.wait_for_exit().await?;
         let paths = [self.resolve_path("data"), self.resolve_path("backup")];
         let status = Command::new("cp").arg("--archive").args(&paths).status().await?;
         ensure!(status.success(), "cp of paths={paths:?} failed with {status}");
+        if self.name.role == Role::Node {
+            fs::copy(self.resolve_path("witness"), self.resolve_path("backup.witness"))?;
+        }
         self.restart().await
     }
 
@@ -115,6 +118,21 @@ impl Process<'_> {
     pub fn restore_data(&self) -> io::Result<()> {
         self.delete_data()?;
         fs::rename(self.resolve_path("backup"), self.resolve_path("data"))
+    }
+
+    /// Like [`Self::restore_data`], and leaves nothing on the machine that shows the rollback.
+    pub fn restore_machine(&self) -> io::Result<()> {
+        self.restore_data()?;
+        if self.name.role == Role::Node {
+            fs::rename(self.resolve_path("backup.witness"), self.resolve_path("witness"))?;
+        }
+        self.erase_runtime_files()
+    }
+
+    /// Has the effect of a reboot on the stopped process.
+    pub fn erase_runtime_files(&self) -> io::Result<()> {
+        let mut entries = fs::read_dir(self.resolve_path("runtime")).into_iter().flatten();
+        entries.try_for_each(|entry| fs::remove_file(entry?.path()))
     }
 
     fn read_process_id(&self) -> Result<i32> {

@@ -6,7 +6,7 @@ use std::slice;
 use std::time::Duration;
 
 use qblock_client::admin::{Health, NodeState};
-use qblock_protocol::message::block::Prepare;
+use qblock_protocol::message::block::{Commit, Prepare};
 use qblock_protocol::message::change::{ListRecentEntries, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, Heartbeat, RegisterNode};
 use qblock_protocol::message::position::{ConfirmStart, ReportPosition, StorePositions};
@@ -478,6 +478,23 @@ fn stores_only_positions_of_boot_that_holder_has_compared() {
         cluster.network().remove_rule(rule_id);
         sleep(OBSERVATION_PERIOD).await;
         assert_eq!(store_positions(&holder, positions).await, [false, true]);
+    });
+}
+
+#[test]
+fn reads_from_two_members_that_can_compare_their_boots_only_through_reader() {
+    Cluster::run(create_options(3), async |cluster| {
+        let Members { subject, holder, third, .. } = write_first_value(&cluster).await;
+        cluster.network().add_partition(&[&subject], &[&holder]);
+        cluster.kill_process(&subject);
+        cluster.start_process(&subject);
+        wait_until_true(|| is_voting(&cluster, &subject)).await;
+        drop_all_requests::<Commit>(&cluster);
+        let value = write_block(&cluster, 0).await;
+        [WRITER, &third].iter().for_each(|name| cluster.kill_process(name));
+        kill_controllers(&cluster);
+
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
     });
 }
 

@@ -26,6 +26,7 @@ mod monitoring;
 mod node_failures;
 mod qemu_guest;
 mod real_clients;
+mod reboots;
 mod recovery_procedures;
 mod relocation;
 mod rolling_restart;

@@ -149,7 +149,7 @@ impl Procedure {
 fn serves_after_power_loss_without_one_node_and_one_controller() {
     Procedure::run_with_seeds(|procedure| {
         procedure.write_exports();
-        procedure.cluster.kill_all_processes();
+        procedure.cluster.reboot_all_machines();
         let node_name = format!("node-{}", procedure.random.random_range(0..6));
         let controller_name = CONTROLLER_NAMES.choose(&mut procedure.random).unwrap();
 

@@ -100,6 +100,18 @@ impl TestCluster {
         kill_processes(&self.list_processes());
     }
 
+    /// Kills the process, and erases what its machine keeps in memory.
+    pub fn reboot_machine(&self, name: &str) {
+        self.kill_process(name);
+        let entries = fs::read_dir(self.path().join(name).join("runtime")).into_iter().flatten();
+        entries.for_each(|entry| fs::remove_file(entry.unwrap().path()).unwrap());
+    }
+
+    pub fn reboot_all_machines(&self) {
+        self.kill_all_processes();
+        self.list_processes().iter().for_each(|process| self.reboot_machine(process.name()));
+    }
+
     /// Waits until the process has exited by itself, and returns the end of its log.
     #[track_caller]
     pub fn wait_for_exit(&self, name: &str) -> String {
