@@ -87,8 +87,8 @@ def check_guards(files: dict[Path, bytes], mutants: list[Mutant]) -> list[str]:
     ]
 
 
-def apply_mutants(files: dict[Path, bytes], mutants: list[Mutant]) -> None:
-    """Exits with a list of the guards and anchors that do not match their tables."""
+def apply_mutants(files: dict[Path, bytes], mutants: list[Mutant]) -> list[str]:
+    """Returns an error for each guard and anchor that does not match its table."""
     errors = check_guards(files, mutants)
     for mutant in mutants:
         for short_path, anchor, replacement in mutant.edits:
@@ -105,8 +105,6 @@ def apply_mutants(files: dict[Path, bytes], mutants: list[Mutant]) -> None:
             files[path] = (
                 source[: matches[0].start()] + text + source[matches[0].end() :]
             ).encode()
-    if errors:
-        sys.exit("\n".join([*errors, "Update these tables in scripts/mutants/rules/."]))
     files[GUARD_PATH] = IS_ENABLED_PATTERN.sub(IS_ENABLED_SOURCE.encode(), files[GUARD_PATH])
     files[Path("crates/qblock-protocol/src/lib.rs")] += b"extern crate self as qblock_protocol;\n"
     # Another version gives the mutated crates their own artifacts beside the shared dependencies.
@@ -115,6 +113,7 @@ def apply_mutants(files: dict[Path, bytes], mutants: list[Mutant]) -> None:
     # Cargo would put a mutated executable at the path of the real one.
     for path in [path for path in files if path.match("src/main.rs")]:
         del files[path]
+    return errors
 
 
 def write_copy(files: dict[Path, bytes]) -> None:
@@ -194,7 +193,9 @@ def main() -> None:
     selected = [mutant for mutant in mutants if mutant.name.startswith(prefixes)]
     if not selected:
         parser.error(f"no mutant's name starts with any of {prefixes}")
-    apply_mutants(files, mutants)
+    errors = [error for error in apply_mutants(files, mutants) if error.startswith(prefixes)]
+    if errors:
+        sys.exit("\n".join([*errors, "Update these tables in scripts/mutants/rules/."]))
     if arguments.anchors_only:
         return
     write_copy(files)

@@ -2,18 +2,23 @@
 
 use std::future::pending;
 use std::rc::Rc;
+use std::time::Duration;
 
 use qblock_client::ClientConfig;
 use qblock_gateway::LocalGateway;
+use qblock_protocol::message::control::{ProcessReport, ReportProcess};
 use qblock_quorum::{Cluster as ClusterView, ClusterConfig};
 use qblock_rpc::Network;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
 
 use super::Cluster;
 use super::host::Host;
 use crate::fleet::GatewayStream;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the kernel queues for a process, also while that starts or is paused.
 pub(super) enum GatewayEvent {
@@ -22,6 +27,12 @@ pub(super) enum GatewayEvent {
 }
 
 pub(super) type EventSender = UnboundedSender<GatewayEvent>;
+
+/// Tells the leader whether commands must wait for this gateway, as `qblock gateway run` does (W9).
+async fn report_process(view: &ClusterView, is_running: bool) {
+    let report = is_running.then(ProcessReport::default);
+    let _ = view.call_controller(&ReportProcess { report }).await;
+}
 
 impl Cluster {
     /// Listens at once, and serves when the future runs.
@@ -38,22 +49,41 @@ impl Cluster {
         };
         let config =
             ClientConfig { name: host.name.to_string(), ..self.options.client_config.clone() };
-        let (seed, disk) = (self.generate_seed(), Rc::new(host.disk.clone()));
+        let seeds = [self.generate_seed(), self.generate_seed()];
+        let disk = Rc::new(host.disk.clone());
         async move {
-            let gateway =
-                LocalGateway::start(ClusterView::new(network, cluster_config, seed), config, disk);
-            let gateway = Rc::new(gateway.await.expect("the claim file is readable"));
-            let stop_sender = loop {
-                match events.recv().await.expect("the host outlives its process") {
-                    GatewayEvent::Connection(stream) => {
-                        let gateway = gateway.clone();
-                        spawn_local(async move { gateway.serve_connection(stream).await });
+            let [view, reporter] =
+                seeds.map(|seed| ClusterView::new(network.clone(), cluster_config.clone(), seed));
+            let gateway = LocalGateway::start(view, config, disk).await;
+            let gateway = Rc::new(gateway.expect("the claim file is readable"));
+            let _ = timeout(REPORT_INTERVAL, report_process(&reporter, true)).await;
+            let serve_connections = async {
+                let stop_sender = loop {
+                    match events.recv().await.expect("the host outlives its process") {
+                        GatewayEvent::Connection(stream) => {
+                            let gateway = gateway.clone();
+                            spawn_local(async move { gateway.serve_connection(stream).await });
+                        }
+                        GatewayEvent::Termination(sender) => break sender,
                     }
-                    GatewayEvent::Termination(sender) => break sender,
+                };
+                drop(events);
+                (stop_sender, gateway.stop().await)
+            };
+            let send_reports = async {
+                loop {
+                    report_process(&reporter, true).await;
+                    sleep(REPORT_INTERVAL).await;
                 }
             };
-            drop(events);
-            gateway.stop().await;
+            let (stop_sender, has_reported_claims) = tokio::select! {
+                biased;
+                output = serve_connections => output,
+                output = send_reports => output,
+            };
+            if has_reported_claims {
+                let _ = timeout(REPORT_INTERVAL, report_process(&reporter, false)).await;
+            }
             let _ = stop_sender.send(());
             pending().await
         }

@@ -71,7 +71,6 @@ struct VolumeRecord {
     /// The value of every block that has not been written.
     initial_value: u64,
     is_multi_attach: bool,
-    revert_epoch: AttachEpoch,
     layers: BTreeMap<LayerId, Layer>,
     /// Each ID, with the first attach epoch in which it was revoked.
     revocation_epochs: BTreeMap<AttachmentId, Option<AttachEpoch>>,
@@ -104,14 +103,16 @@ impl History {
             let volume = self.volumes.entry(entry.volume_id).or_insert_with(|| VolumeRecord {
                 initial_value: self.image_values[&parent.layer_id],
                 is_multi_attach: entry.is_multi_attach,
-                revert_epoch: entry.revert_epoch,
                 layers: BTreeMap::new(),
                 revocation_epochs: BTreeMap::new(),
             });
             if !volume.layers.contains_key(&entry.head_layer_id) {
                 let previous = volume.layers.last_key_value();
+                let is_branch = (entry.branches.keys().next_back()).is_some_and(|first_id| {
+                    previous.is_none_or(|(layer_id, _)| first_id > layer_id)
+                });
                 let layer = match entry.find_snapshot(REVERT_SNAPSHOT_NAME) {
-                    Some(snapshot) if entry.revert_epoch > volume.revert_epoch => Layer {
+                    Some(snapshot) if is_branch => Layer {
                         parent_id: Some(snapshot.layer_id),
                         is_branch: true,
                         revert_time: time,
@@ -124,7 +125,6 @@ impl History {
                 };
                 volume.layers.insert(entry.head_layer_id, layer);
             }
-            volume.revert_epoch = entry.revert_epoch;
             for attachment in &entry.attachments {
                 let epoch = volume.revocation_epochs.entry(attachment.attachment_id).or_default();
                 assert!(epoch.is_none(), "W1: the revoked {attachment:?} is valid again");

@@ -60,6 +60,7 @@ pub struct FleetOptions {
     pub naming: Naming,
     pub listener_kind: ListenerKind,
     pub is_multi_attach: bool,
+    /// Raft is several times slower to simulate. A rebuild of the controllers needs it.
     pub uses_raft: bool,
     /// Whether any error that a guest receives fails the run.
     pub is_fault_free: bool,
@@ -72,7 +73,7 @@ impl FleetOptions {
             naming,
             listener_kind: ListenerKind::Loopback,
             is_multi_attach: false,
-            uses_raft: true,
+            uses_raft: false,
             is_fault_free: false,
         }
     }

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use qblock_client::VolumeError;
 use qblock_protocol::message::block::Commit;
-use qblock_protocol::message::control::{MAX_CONTROL_WAIT, NodeCommand, VolumeCommand};
-use qblock_protocol::{NodeMode, PAGES_PER_BLOCK, VolumeEntry};
+use qblock_protocol::message::control::{
+    ControlError, MAX_CONTROL_WAIT, NodeCommand, VolumeCommand,
+};
+use qblock_protocol::{AccessRefusal, NodeMode, PAGES_PER_BLOCK, VolumeEntry};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{AMPLE_SLOT_COUNT, Driver};
@@ -199,7 +202,18 @@ impl Driver {
 
     async fn read_export(&self, gateway: &str, export: &str) {
         let reads = self.schedule.workload.list_regions().into_iter().map(async |pages| {
-            let read = async || self.cluster.read(gateway, export, pages.clone()).await;
+            let read = async || {
+                let result = self.cluster.read(gateway, export, pages.clone()).await;
+                if let Err(RequestError::Volume(VolumeError::Refused(ControlError::AccessRefused(
+                    AccessRefusal::NameReused { name, .. },
+                )))) = &result
+                    && self.cluster.was_stopped(gateway)
+                {
+                    // The clients of the gateway's earlier process have stopped with it (W4).
+                    let _ = self.cluster.administer_volume(name, VolumeCommand::Unlock).await;
+                }
+                result
+            };
             retry_until_success(&format!("promise 3: a read of {export}"), read).await;
         });
         join_all(reads).await;

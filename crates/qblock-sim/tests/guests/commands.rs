@@ -1,9 +1,11 @@
 //! Reverts, detaches and unlocks under guests (W1, W3, W9).
 
+use qblock_protocol::message::block::Read;
+use qblock_protocol::message::control::{ReportClaims, VolumeCommand};
+use qblock_sim::{Message, RuleAction};
 use std::time::Duration;
 
-use qblock_protocol::ClaimState;
-use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::{BlockIndex, ClaimState};
 use qblock_sim::fleet::{ClientKind, ListenerKind, Naming, StreamEnd, VOLUME_NAME};
 use tokio::time::sleep;
 
@@ -189,5 +191,48 @@ fn continues_guest_across_snapshots() {
         recover(fleet).await;
 
         guest.write(0).await.unwrap();
+    });
+}
+
+/// The unlock admits the later requests of the connections, because the lock has refused one of them.
+#[test]
+fn keeps_refusing_write_that_was_queued_before_revert_and_unlock() {
+    run_by_name(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        let other_client = start_bare_guest(fleet, 0).await;
+        let initial_value = guest.read(1).await.unwrap();
+        let network = fleet.cluster().network();
+        let rule_id = network.add_rule(RuleAction::Hold, |message| {
+            let is_in_block_1 = |read: Read| read.blocks[0].block_index != BlockIndex::ZERO;
+            message.is_from("gateway-0") && message.decode_request().is_some_and(is_in_block_1)
+        });
+        let write = guest.write(1);
+        fleet.block_controllers(0, RuleAction::Hold);
+        fleet.revert_volume(true).await.unwrap();
+        fleet.remove_faults();
+        sleep(SHORT_DELAY).await;
+        other_client.write(0).await.unwrap_err();
+        fleet.unlock_volume().await.unwrap();
+        let successor = fleet.create_client(0, VOLUME_NAME, ClientKind::Qemu);
+        successor.write(0).await.unwrap();
+
+        network.remove_rule(rule_id);
+
+        write.await.unwrap_err();
+        assert_eq!(successor.read(1).await, Ok(initial_value));
+    });
+}
+
+#[test]
+fn keeps_lock_whose_gateway_reports_end_of_claim_late() {
+    run_by_name(async |fleet| {
+        let guest = fleet.start_guest(0).await.unwrap();
+        fleet.block_messages(0, RuleAction::Hold, Message::is_request::<ReportClaims>);
+        guest.shut_down();
+        fleet.revert_volume(true).await.unwrap();
+
+        recover(fleet).await;
+
+        assert_eq!(fleet.get_claim_state(0), Some(ClaimState::Locked));
     });
 }

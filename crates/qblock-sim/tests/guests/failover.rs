@@ -1,17 +1,18 @@
 //! A guest is replaced on another gateway, and the old one returns.
 
+use qblock_protocol::message::control::Heartbeat;
 use qblock_protocol::message::session::PushSignedState;
 use qblock_protocol::{BlockIndex, BlockKey, LayerId};
-use qblock_sim::RuleAction;
 use qblock_sim::fleet::{
     ClientKind, Fleet, FleetOptions, GuestError, Naming, StreamEnd, VOLUME_NAME,
 };
+use qblock_sim::{Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
     LONG_DELAY, NAMINGS, SHORT_DELAY, assert_command_refused, assert_gateway_usable,
     assert_write_refused, is_by_id, recover, run_by_id, run_by_id_and_name, run_by_name,
-    run_replacement, start_bare_guest,
+    run_on_raft, run_replacement, start_bare_guest,
 };
 
 #[test]
@@ -281,7 +282,7 @@ fn keeps_refusing_stale_guest_after_inspections_and_clean_restarts() {
 
 #[test]
 fn refuses_guest_that_only_read_before_rebuild_and_failover() {
-    run_by_id_and_name(async |fleet| {
+    run_on_raft(async |fleet| {
         let guest = fleet.start_guest(1).await.unwrap();
         fleet.kill_gateway(1);
         fleet.rebuild_controllers().await;
@@ -297,7 +298,7 @@ fn refuses_guest_that_only_read_before_rebuild_and_failover() {
 
 #[test]
 fn refuses_stale_guest_after_failover_and_rebuild() {
-    run_by_id_and_name(async |fleet| {
+    run_on_raft(async |fleet| {
         let guest = fleet.start_writer(1).await;
         fleet.kill_gateway(1);
         run_replacement(fleet, 0).await;
@@ -412,6 +413,68 @@ fn lets_guests_of_multi_attach_volume_alternate() {
                     let value = guests[index].write(0).await.unwrap();
                     assert_eq!(guests[1 - index].read(0).await, Ok(value));
                 }
+            },
+        );
+    }
+}
+
+#[test]
+fn stores_fence_on_majority_of_every_group_before_first_write() {
+    run_by_name(async |fleet| {
+        let cluster = fleet.cluster();
+        fleet.start_writer(0).await;
+        fleet.pause_gateway(0);
+        let old_epoch = fleet.get_entry().attach_epoch;
+        // Otherwise the heartbeats would spread the entry. The nodes stay up in the leader's view.
+        cluster.network().add_rule(RuleAction::Hold, Message::is_reply::<Heartbeat>);
+        let replacement = fleet.create_client(1, VOLUME_NAME, ClientKind::Qemu);
+
+        replacement.write(0).await.unwrap();
+
+        let is_fenced = |name: &&String| {
+            let node = cluster.get_node(name).unwrap();
+            node.cluster().state().find_volume(VOLUME_NAME).unwrap().attach_epoch > old_epoch
+        };
+        for (group_id, _) in cluster.borrow_state().iter_groups() {
+            assert!(
+                cluster.list_member_names(group_id).iter().filter(is_fenced).count() >= 2,
+                "group_id={group_id}"
+            );
+        }
+    });
+}
+
+#[test]
+fn returns_no_data_to_revoked_id_whose_gateway_learns_of_it_from_nodes() {
+    run_by_id(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        fleet.block_controllers(0, RuleAction::Drop);
+        fleet.start_writer(1).await;
+
+        guest.read(0).await.unwrap_err();
+    });
+}
+
+#[test]
+fn fails_write_that_waited_in_fenced_gateway_of_multi_attach_volume() {
+    for &naming in NAMINGS {
+        Fleet::run(
+            FleetOptions { is_multi_attach: true, ..FleetOptions::new(naming) },
+            async |fleet| {
+                let other_guest = fleet.start_guest(1).await.unwrap();
+                let export_name = fleet.issue_export_name(0).await;
+                let guest = fleet.start_client(0, &export_name, ClientKind::Qemu).await.unwrap();
+                guest.write(0).await.unwrap();
+                fleet.isolate_gateway(0, RuleAction::Drop);
+                // The write must first read the rest of its block, and so has sent no accept.
+                let write = guest.write(1);
+                let value = other_guest.write(1).await.unwrap();
+
+                recover(fleet).await;
+
+                write.await.unwrap_err();
+                assert_eq!(other_guest.read(1).await, Ok(value));
+                guest.write(1).await.unwrap();
             },
         );
     }

@@ -1,15 +1,21 @@
 //! Gateways that reach no leader (W5).
 
+use qblock_protocol::message::control::{AttachWriter, Heartbeat, ReportClaims, VolumeCommand};
+use qblock_protocol::message::session::PushSignedState;
+use qblock_sim::{Message, RuleAction, wait_until};
+use std::cell::Cell;
+use std::io;
+use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::message::control::{AttachWriter, VolumeCommand};
-use qblock_sim::RuleAction;
-use qblock_sim::fleet::{Fleet, StreamEnd};
+use futures::future::LocalBoxFuture;
+use qblock_client::{ClaimStore, ClientConfig, StoredClaim};
+use qblock_sim::fleet::{ClientKind, Fleet, ListenerKind, Naming, StreamEnd, VOLUME_NAME};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
     LONG_DELAY, SHORT_DELAY, assert_command_refused, assert_write_refused, is_by_id, recover,
-    run_by_id_and_name, run_by_name, run_replacement, start_bare_guest,
+    run_by_id_and_name, run_by_name, run_replacement, run_with, start_bare_guest,
 };
 
 #[test]
@@ -224,5 +230,120 @@ fn admits_guest_whose_gateway_loses_replies_of_leader() {
         fleet.remove_faults();
 
         write.await.unwrap();
+    });
+}
+
+#[test]
+fn ignores_report_of_claim_that_arrives_after_its_end() {
+    run_by_name(async |fleet| {
+        let network = fleet.cluster().network();
+        let report = network.wait_for_message(Message::is_request::<ReportClaims>);
+        let first_rule_id = network.add_rule(RuleAction::Hold, Message::is_request::<ReportClaims>);
+        let reader = fleet.create_client(0, VOLUME_NAME, ClientKind::Qemu);
+        let read = reader.read(0);
+        let report = report.await;
+        // The held report arrives only if the end of its connection is held too.
+        let rule_id = network.add_rule(RuleAction::Hold, move |message| {
+            message.connection_id == report.connection_id
+                && (message.frame.is_none() || message.get_call_id() == report.get_call_id())
+        });
+        network.remove_rule(first_rule_id);
+        read.await.unwrap();
+        sleep(LONG_DELAY).await;
+        reader.shut_down();
+        sleep(LONG_DELAY).await;
+        assert_eq!(fleet.get_claim_state(0), None);
+
+        network.remove_rule(rule_id);
+
+        sleep(SHORT_DELAY).await;
+        assert_eq!(fleet.get_claim_state(0), None);
+    });
+}
+
+#[test]
+fn gives_errors_to_guest_of_replaced_volume_whose_claim_no_node_has() {
+    run_by_name(async |fleet| {
+        fleet.block_controllers(0, RuleAction::Drop);
+        let guest = start_bare_guest(fleet, 0).await;
+        fleet.replace_volume(true).await.unwrap();
+        sleep(LONG_DELAY).await;
+        fleet.cluster().network().add_rule(RuleAction::Hold, |message| {
+            message.is_reply::<Heartbeat>() || message.is_request::<PushSignedState>()
+        });
+        fleet.remove_faults();
+        let is_reported = || fleet.get_claim_state(0).ok_or("the claim is not reported".into());
+        wait_until(LONG_DELAY, is_reported).await;
+        sleep(LONG_DELAY).await;
+        fleet.stop_controllers();
+
+        fleet.restart_gateway(0);
+
+        guest.read(0).await.unwrap_err();
+    });
+}
+
+#[test]
+fn completes_open_that_began_while_cluster_was_unreachable() {
+    run_by_id_and_name(async |fleet| {
+        let export_name = fleet.issue_export_name(0).await;
+        fleet.isolate_gateway(0, RuleAction::Drop);
+        fleet.restart_gateway(0);
+        let guest = fleet.create_client(0, &export_name, ClientKind::Qemu);
+        let read = guest.read(0);
+        sleep(LONG_DELAY * 5).await;
+
+        fleet.remove_faults();
+
+        read.await.unwrap();
+    });
+}
+
+#[test]
+fn refuses_deletion_while_only_claim_file_knows_guest() {
+    run_by_name(async |fleet| {
+        fleet.block_controllers(0, RuleAction::Drop);
+        start_bare_guest(fleet, 0).await;
+        fleet.cluster().network().add_rule(RuleAction::Drop, |message| {
+            message.is_from("gateway-0")
+                && message.frame.is_some()
+                && (message.receiver.starts_with("node") || message.is_request::<ReportClaims>())
+        });
+        fleet.restart_gateway(0);
+        recover(fleet).await;
+
+        assert_command_refused(fleet.replace_volume(false).await);
+    });
+}
+
+/// The claim file of a gateway with several workers, of which another one has opened an export.
+struct SharedClaimFile {
+    has_unreported_claims: Rc<Cell<bool>>,
+}
+
+impl ClaimStore for SharedClaimFile {
+    fn store_claims(&self, _: Vec<StoredClaim>) -> LocalBoxFuture<'static, io::Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn has_unreported_claims(&self) -> bool {
+        self.has_unreported_claims.get()
+    }
+}
+
+#[test]
+fn refuses_deletion_while_another_worker_of_gateway_has_unreported_claim() {
+    run_with(&[Naming::BareName], &[ListenerKind::Unix], async |fleet| {
+        fleet.kill_gateway(0);
+        let config = ClientConfig { name: "gateway-0".into(), ..ClientConfig::default() };
+        let (worker, has_unreported_claims) =
+            (fleet.cluster().connect_client("rack-0", config), Rc::new(Cell::new(true)));
+        let claim_file = SharedClaimFile { has_unreported_claims: has_unreported_claims.clone() };
+        worker.set_claim_store(Box::new(claim_file), Vec::new());
+
+        assert_command_refused(fleet.replace_volume(false).await);
+
+        has_unreported_claims.set(false);
+        fleet.replace_volume(false).await.unwrap();
     });
 }

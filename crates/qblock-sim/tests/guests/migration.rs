@@ -1,14 +1,15 @@
 //! Live migrations (W6).
 
+use qblock_protocol::message::control::PollSession;
+use qblock_sim::{Message, RuleAction};
 use std::time::Duration;
 
-use qblock_sim::RuleAction;
 use qblock_sim::fleet::{ClientKind, ListenerKind, StreamEnd, VOLUME_NAME};
 use tokio::time::sleep;
 
 use crate::support::{
     LONG_DELAY, NAMINGS, SHORT_DELAY, assert_command_refused, assert_write_refused, is_by_id,
-    run_by_id_and_name, run_by_name, run_with, start_bare_guest,
+    recover, run_by_id, run_by_id_and_name, run_by_name, run_on_raft, run_with, start_bare_guest,
 };
 
 #[test]
@@ -141,7 +142,7 @@ fn completes_migration_whose_destination_restarts_before_first_write_on_source()
 
 #[test]
 fn completes_migration_across_rebuild_of_controllers() {
-    run_by_id_and_name(async |fleet| {
+    run_on_raft(async |fleet| {
         let guest = fleet.start_writer(0).await;
         fleet.start_migration(&guest, 1).await.unwrap();
         fleet.rebuild_controllers().await;
@@ -232,5 +233,85 @@ fn closes_connection_that_predates_transfer_once() {
         destination.write(0).await.unwrap();
 
         assert_eq!(destination.count_connections(), 2);
+    });
+}
+
+#[test]
+fn refuses_id_on_destination_that_has_missed_withdrawal() {
+    run_by_id(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        fleet.transfer_volume(Some(0), 1).await.unwrap();
+        let destination =
+            fleet.start_client(1, guest.export_name(), ClientKind::Qemu).await.unwrap();
+        fleet.block_messages(1, RuleAction::Hold, Message::is_reply::<PollSession>);
+        fleet.transfer_volume(Some(0), 0).await.unwrap();
+
+        assert_write_refused(&destination).await;
+
+        guest.write(0).await.unwrap();
+    });
+}
+
+#[test]
+fn refuses_transfer_from_reader_beside_writer() {
+    run_by_id_and_name(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        start_bare_guest(fleet, 1).await;
+
+        assert_command_refused(fleet.transfer_volume(Some(1), 2).await);
+
+        guest.write(0).await.unwrap();
+    });
+}
+
+/// The destination's guest can be a replacement, and the source's can still run.
+#[test]
+fn refuses_transfer_back_to_source_that_was_silent_at_hand_over() {
+    for has_written in [false, true] {
+        run_by_name(async |fleet| {
+            let guest = fleet.start_guest(0).await.unwrap();
+            if has_written {
+                guest.write(0).await.unwrap();
+            }
+            fleet.transfer_volume(Some(0), 1).await.unwrap();
+            fleet.pause_gateway(0);
+            fleet.start_writer(1).await;
+            recover(fleet).await;
+
+            assert_command_refused(fleet.transfer_volume(Some(1), 0).await);
+
+            assert_write_refused(&guest).await;
+        });
+    }
+}
+
+/// The source is responsive again at the destination's first write, so only the fence shows the failover.
+#[test]
+fn refuses_transfer_back_to_source_that_was_fenced_during_transfer() {
+    run_by_name(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        fleet.transfer_volume(Some(0), 1).await.unwrap();
+        fleet.pause_gateway(0);
+        let replacement = start_bare_guest(fleet, 1).await;
+        guest.get_connection().close_at_proxy(StreamEnd::Close);
+        recover(fleet).await;
+        replacement.write(0).await.unwrap();
+
+        assert_command_refused(fleet.transfer_volume(Some(1), 0).await);
+
+        assert_write_refused(&guest).await;
+    });
+}
+
+#[test]
+fn refuses_older_guest_on_destination_after_source_has_written() {
+    run_by_name(async |fleet| {
+        let older_guest = start_bare_guest(fleet, 1).await;
+        let guest = start_bare_guest(fleet, 0).await;
+        fleet.transfer_volume(Some(0), 1).await.unwrap();
+
+        guest.write(0).await.unwrap();
+
+        assert_write_refused(&older_guest).await;
     });
 }

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use crate::support::{
     SHORT_DELAY, assert_command_refused, assert_gateway_usable, assert_write_refused, close_volume,
-    is_by_id, recover, run_by_id_and_name, run_by_name, run_replacement,
+    is_by_id, recover, run_by_id_and_name, run_by_name, run_on_raft, run_replacement,
 };
 
 #[test]
@@ -35,7 +35,7 @@ fn gives_errors_to_guest_of_replaced_volume() {
 #[test]
 fn gives_errors_to_guest_of_replaced_volume_after_rebuild() {
     for creates_after_rebuild in [false, true] {
-        run_by_id_and_name(async |fleet| {
+        run_on_raft(async |fleet| {
             let guest = fleet.start_writer(0).await;
             fleet.kill_gateway(0);
             fleet.run_command(VolumeCommand::Delete { is_forced: true }).await.unwrap();

@@ -5,7 +5,7 @@ use tokio::time::sleep;
 
 use crate::support::{
     LONG_DELAY, SHORT_DELAY, assert_command_refused, assert_write_refused, close_volume, is_by_id,
-    recover, run_by_id_and_name, run_replacement, start_bare_guest,
+    recover, run_by_id_and_name, run_on_raft, run_replacement, start_bare_guest,
 };
 
 #[test]
@@ -115,7 +115,7 @@ fn starts_guest_again_after_reboot_of_its_host() {
 
 #[test]
 fn continues_guest_after_rebuild_of_controllers() {
-    run_by_id_and_name(async |fleet| {
+    run_on_raft(async |fleet| {
         let guest = fleet.start_writer(0).await;
 
         fleet.rebuild_controllers().await;
@@ -137,5 +137,18 @@ fn deletes_volume_while_another_gateway_is_cleanly_stopped() {
         fleet.stop_gateway(1).await;
 
         fleet.replace_volume(false).await.unwrap();
+    });
+}
+
+#[test]
+fn deletes_volume_only_by_id_while_another_gateway_is_silent() {
+    run_by_id_and_name(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        close_volume(fleet, &guest).await;
+        fleet.pause_gateway(1);
+
+        let result = fleet.replace_volume(false).await;
+
+        if is_by_id(fleet) { result.unwrap() } else { assert_command_refused(result) }
     });
 }

@@ -30,6 +30,12 @@ pub fn run_with(
     }
 }
 
+pub fn run_on_raft(scenario: impl AsyncFn(&Fleet)) {
+    for &naming in NAMINGS {
+        Fleet::run(FleetOptions { uses_raft: true, ..FleetOptions::new(naming) }, &scenario);
+    }
+}
+
 pub fn run_by_id_and_name(scenario: impl AsyncFn(&Fleet)) {
     run_with(NAMINGS, LISTENER_KINDS, scenario);
 }
