@@ -79,7 +79,7 @@ impl StateMachine {
                 self.unlock_name(name, &context.survey)
             }
             AdminCommand::UnlockVolumes { ends_stale_claims } => {
-                Ok(self.unlock_all_names(ends_stale_claims))
+                Ok(self.unlock_all_names(ends_stale_claims, &context.survey))
             }
             AdminCommand::Volume { name, command } => {
                 self.apply_volume_command(name, command, context)

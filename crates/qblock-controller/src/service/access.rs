@@ -89,7 +89,19 @@ impl Leader {
         request: &Administer,
         deadline: Instant,
     ) -> HandlerResult<Survey> {
-        let Some((volume, command)) = self.find_command_volume(&request.command) else {
+        let named_volume = self.find_command_volume(&request.command);
+        match &request.command {
+            AdminCommand::UnlockVolumes { ends_stale_claims: true } => {
+                return self.survey_former_claims(None, deadline).await;
+            }
+            AdminCommand::Volume { name, command: VolumeCommand::Unlock }
+                if named_volume.as_ref().is_none_or(|(volume, _)| volume.is_restricted()) =>
+            {
+                return self.survey_former_claims(Some(name), deadline).await;
+            }
+            _ => {}
+        }
+        let Some((volume, command)) = named_volume else {
             return Ok(Survey::default());
         };
         let is_open = |claim: &Claim| claim.is_head() && claim.state.is_active();
@@ -110,9 +122,7 @@ impl Leader {
                 }
                 return Ok(survey);
             }
-            VolumeCommand::Unlock if !volume.is_restricted() => {
-                return self.survey_claims(&volume, |_| true, deadline).await;
-            }
+            VolumeCommand::Unlock => return self.survey_claims(&volume, |_| true, deadline).await,
             VolumeCommand::Detach { is_forced: true, .. }
             | VolumeCommand::Revert { is_forced: true, .. } => {
                 // This only avoids the lock of a claim that has ended, so it is not repeated.

@@ -1,8 +1,10 @@
 //! Asks the clients of a volume which of its claims and IDs have a connection.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
 use qblock_protocol::message::control::{Connections, HolderAction};
-use qblock_protocol::{AttachEpoch, Claim, Holder, Role, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, Claim, ClaimId, Holder, Role, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
 use super::HandlerResult;
@@ -18,15 +20,49 @@ impl Leader {
         is_selected: impl Fn(&Claim) -> bool,
         deadline: Instant,
     ) -> HandlerResult<Survey> {
-        let queries = volume.claims.iter().filter(|claim| is_selected(claim)).map(async |claim| {
-            HandlerResult::Ok((
-                claim.claim_id,
-                self.query_claim(claim, volume.volume_id, deadline).await?,
-            ))
-        });
-        let claims = try_join_all(queries).await?.into_iter().collect();
+        let claims = volume.claims.iter().filter(|claim| is_selected(claim));
+        let claims = self.query_claims(claims, deadline).await?;
         let silent_holder = volume.holder.clone().filter(|holder| self.is_session_silent(holder));
         Ok(Survey { claims, silent_holder, ..Survey::default() })
+    }
+
+    /// Surveys the claims on `name`, or on all names, that have another target by now or none.
+    pub async fn survey_former_claims(
+        &self,
+        name: Option<&String>,
+        deadline: Instant,
+    ) -> HandlerResult<Survey> {
+        let claims: Vec<Claim> = {
+            let machine = self.borrow_machine();
+            let is_selected = |&(volume_name, claim): &(&String, &Claim)| {
+                name.is_none_or(|name| name == volume_name)
+                    && machine
+                        .state()
+                        .find_volume(volume_name)
+                        .is_none_or(|it| !it.is_target_of(claim))
+            };
+            machine
+                .cluster()
+                .iter_claims()
+                .filter(is_selected)
+                .map(|(_, claim)| claim.clone())
+                .collect()
+        };
+        Ok(Survey {
+            claims: self.query_claims(claims.iter(), deadline).await?,
+            ..Survey::default()
+        })
+    }
+
+    async fn query_claims(
+        &self,
+        claims: impl Iterator<Item = &Claim>,
+        deadline: Instant,
+    ) -> HandlerResult<BTreeMap<ClaimId, ClientStatus>> {
+        let queries = claims.map(async |claim| {
+            self.query_claim(claim, deadline).await.map(|status| (claim.claim_id, status))
+        });
+        Ok(try_join_all(queries).await?.into_iter().collect())
     }
 
     /// Adds the gateways on which the volume's IDs are valid to `survey`.
@@ -62,12 +98,8 @@ impl Leader {
 
     /// A claim keeps the session of an ended gateway process until a client returns. The later sessions
     /// answer for it.
-    async fn query_claim(
-        &self,
-        claim: &Claim,
-        volume_id: VolumeId,
-        deadline: Instant,
-    ) -> HandlerResult<ClientStatus> {
+    async fn query_claim(&self, claim: &Claim, deadline: Instant) -> HandlerResult<ClientStatus> {
+        let volume_id = claim.target.volume_id;
         let is_connected =
             |connections: Connections| connections.claim_ids.contains(&claim.claim_id);
         let reply = self.query_connections(&claim.owner, volume_id, deadline).await?;

@@ -82,7 +82,7 @@ pub enum ClaimState {
     /// May write once no other owner's writer is connected and responsive.
     Reader,
     Writer,
-    /// Has handed over. A transfer back makes it a `Reader`.
+    /// Has handed over, or its transfer was withdrawn. A transfer to it makes it a `Reader`.
     Standby,
     /// Never writes again. Its owner ends it once it has no reconnecting and no lost client.
     Displaced,
@@ -174,8 +174,9 @@ pub enum AccessRefusal {
     )]
     StaleClaim { name: String, client_name: String, state: ClaimState },
     #[error(
-        "{client_name:?} has handed volume {name:?} over; run `qblock volume transfer {0} --to {1}` \
-         before a migration back, or stop its guest and run `qblock volume unlock {0}`",
+        "the claim of {client_name:?} on volume {name:?} is on standby after a hand-over or a withdrawn \
+         transfer; run `qblock volume transfer {0} --to {1}` before a migration there, or stop its guest \
+         and run `qblock volume unlock {0}`",
         quote(.name), quote(.client_name)
     )]
     HandedOver { name: String, client_name: String },
@@ -205,6 +206,11 @@ impl VolumeEntry {
         };
         let Self { volume_id, creation_id, .. } = *self;
         Some(ExportTarget { volume_id, creation_id, snapshot_layer_id })
+    }
+
+    /// Returns whether the export name of `claim` still resolves to what its clients have opened.
+    pub fn is_target_of(&self, claim: &Claim) -> bool {
+        self.find_target(claim.snapshot_name.as_deref()) == Some(claim.target)
     }
 
     pub fn find_attachment(&self, attachment_id: AttachmentId) -> Option<&Attachment> {

@@ -42,7 +42,17 @@ impl StateMachine {
             }
             complete_transfer(&mut volume, survey, is_fenced);
         }
-        volume.transfer = None;
+        // The clients of an abandoned destination are not the guest. Unlike a displaced claim, a standby
+        // one does not refuse the next attempt.
+        if let Some(Transfer { destination_name: abandoned_name, .. }) = volume.transfer.take()
+            && guard!("W6.abandoned-destination-is-standby")
+            && abandoned_name != destination_name
+            && volume.attachments.is_empty()
+            && let Some(claim) = find_head_claim_mut(&mut volume, &abandoned_name)
+            && claim.state == ClaimState::Reader
+        {
+            claim.state = ClaimState::Standby;
+        }
         if !is_withdrawal {
             let revision = self.state.get_next_revision();
             if volume.attachments.is_empty()

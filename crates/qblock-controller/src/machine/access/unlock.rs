@@ -16,11 +16,11 @@ impl StateMachine {
         survey: &Survey,
     ) -> CommandResult {
         let Some(volume) = self.state.find_volume(&name) else {
-            return self.unlock_former_name(name);
+            return self.unlock_former_name(name, survey);
         };
         let mut volume = VolumeEntry::clone(volume);
         if volume.is_restricted() {
-            self.lift_restrictions(&mut volume, true);
+            self.lift_restrictions(&mut volume, true, survey);
         } else {
             self.end_unlocked_claims(&mut volume, |claim| {
                 survey.get_claim_status(claim) != ClientStatus::Connected
@@ -30,7 +30,11 @@ impl StateMachine {
         Ok(self.publish_access_change(volume, None))
     }
 
-    pub(in crate::machine) fn unlock_all_names(&mut self, ends_stale_claims: bool) -> Output {
+    pub(in crate::machine) fn unlock_all_names(
+        &mut self,
+        ends_stale_claims: bool,
+        survey: &Survey,
+    ) -> Output {
         let volumes = self.cluster().iter_volumes().filter(|volume| {
             volume.permitted_gateways.is_some() || (ends_stale_claims && volume.is_restricted())
         });
@@ -38,13 +42,15 @@ impl StateMachine {
         let mut client_names = self.list_known_gateway_names();
         for volume in &mut volumes {
             client_names.append(&mut list_client_names(volume));
-            self.lift_restrictions(volume, ends_stale_claims);
+            self.lift_restrictions(volume, ends_stale_claims, survey);
         }
         self.state.publish_volumes(volumes);
         let mut table = self.cluster().gateways().value.clone();
         table.restricted_names.clear();
         table.locks_new_volumes = false;
-        table.former_claims.retain(|_, _| !ends_stale_claims);
+        for claims in table.former_claims.values_mut().filter(|_| ends_stale_claims) {
+            claims.retain(|claim| survey.has_former_client(claim));
+        }
         self.publish_gateway_table(table);
         let revision = self.cluster().revision();
         Output::Access(AccessChange {
@@ -55,12 +61,14 @@ impl StateMachine {
         })
     }
 
-    fn unlock_former_name(&mut self, name: String) -> CommandResult {
+    fn unlock_former_name(&mut self, name: String, survey: &Survey) -> CommandResult {
         let mut table = self.cluster().gateways().value.clone();
         let claims = table.former_claims.remove(&name).unwrap_or_default();
         if !table.restricted_names.remove(&name) && claims.is_empty() {
             return Err(ControlError::VolumeNotFound { name });
         }
+        let kept_claims = claims.iter().filter(|claim| survey.has_former_client(claim));
+        table.former_claims.insert(name, kept_claims.cloned().collect());
         self.publish_gateway_table(table);
         Ok(Output::Access(AccessChange {
             volume_id: None,
@@ -70,9 +78,21 @@ impl StateMachine {
         }))
     }
 
-    fn lift_restrictions(&mut self, volume: &mut VolumeEntry, ends_stale_claims: bool) {
+    fn lift_restrictions(
+        &mut self,
+        volume: &mut VolumeEntry,
+        ends_stale_claims: bool,
+        survey: &Survey,
+    ) {
         volume.permitted_gateways = None;
-        self.end_unlocked_claims(volume, |claim| ends_stale_claims && !claim.state.is_active());
+        let claims = volume.claims.iter().filter(|claim| {
+            !claim.state.is_active()
+                && (volume.is_target_of(claim) || !survey.has_former_client(claim))
+        });
+        let claim_ids = Vec::from_iter(claims.map(|claim| claim.claim_id));
+        self.end_unlocked_claims(volume, |claim| {
+            ends_stale_claims && claim_ids.contains(&claim.claim_id)
+        });
     }
 
     /// A request that is still queued or in flight under such a claim must not take effect.
@@ -93,5 +113,14 @@ impl StateMachine {
             self.raise_attach_epoch(volume);
             cancel_bare_transfer(volume);
         }
+    }
+}
+
+impl Survey {
+    /// Returns whether `claim`, whose name has another target or none, has a connection. Its gateway
+    /// refuses new opens of that name, so the client of the former target has not been stopped (W4).
+    fn has_former_client(&self, claim: &Claim) -> bool {
+        guard!("W4.unlock-keeps-former-client")
+            && self.get_claim_status(claim) == ClientStatus::Connected
     }
 }

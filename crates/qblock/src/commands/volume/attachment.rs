@@ -83,11 +83,14 @@ impl Command {
             }
             Self::Unlock { name: Some(name), .. } => {
                 admin.change_volume(&name, VolumeCommand::Unlock).await?;
-                format!("Unlocked volume {name:?}.{}", describe_remaining_claims(admin, &name))
+                format!(
+                    "Unlocked volume {name:?}.{}",
+                    describe_remaining_claims(admin, Some(&name)).await?
+                )
             }
             Self::Unlock { name: None, .. } => {
                 admin.unlock_volumes(true).await?;
-                "Unlocked all volumes.".into()
+                format!("Unlocked all volumes.{}", describe_remaining_claims(admin, None).await?)
             }
         };
         options.output.print_confirmation(confirmation)
@@ -128,14 +131,21 @@ pub(in crate::commands) fn describe_locks(admin: &Admin, name: &str) -> String {
     }
 }
 
-/// Like [`describe_locks`], for the claims that an unlock has kept.
-fn describe_remaining_claims(admin: &Admin, name: &str) -> String {
-    match find_cached_report(admin, name) {
-        Some(report) if !report.claims.is_empty() => {
-            format!(" These claims remain: {}.", report.describe_claims())
-        }
-        _ => String::new(),
-    }
+/// Like [`describe_locks`], for the claims that an unlock has kept: all on `name`, or else the stale ones.
+async fn describe_remaining_claims(admin: &Admin, name: Option<&String>) -> Result<String> {
+    let state = admin.fetch_state().await?;
+    let claims = state.iter_claims().filter(|&(volume_name, claim)| match name {
+        Some(name) => name == volume_name,
+        None => !claim.state.is_active(),
+    });
+    let items = Vec::from_iter(claims.map(|(volume_name, claim)| {
+        let reason = if claim.state.is_active() { "" } else { ", whose client is still connected" };
+        format!("{volume_name} on {} ({}{reason})", claim.owner.name, claim.state)
+    }));
+    Ok(match items.is_empty() {
+        true => String::new(),
+        false => format!(" These claims remain: {}.", format_list(&items)),
+    })
 }
 
 fn find_cached_report(admin: &Admin, name: &str) -> Option<AccessReport> {

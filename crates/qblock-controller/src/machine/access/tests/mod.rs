@@ -197,6 +197,19 @@ fn keeps_claim_of_gateway_with_its_name() {
 }
 
 #[test]
+fn keeps_claim_on_former_target_at_unlock_while_it_has_connection() {
+    assert_states(
+        "open a; write a; force-delete; ",
+        &[
+            ("unlock; unlock-all", "a:displaced"),
+            ("create; unlock; unlock-all", "a:displaced"),
+            ("create; silence a; unlock", ""),
+            ("create; lose a; unlock-all", ""),
+        ],
+    );
+}
+
+#[test]
 fn displaces_late_claim_after_later_change_of_writer() {
     assert_states(
         "open-alone a; ",
@@ -246,7 +259,18 @@ fn cancels_transfer_of_bare_name_if_another_guest_can_have_written() {
                 "transfer b; open b; lose a; open c; write c",
                 "a:displaced b:displaced c:writer holder:c",
             ),
-            ("transfer b; open b; transfer a; write b !VolumeInUse", "a:writer b:reader holder:a"),
+            (
+                "transfer b; open b; transfer a; lose a; write b !HandedOver",
+                "a:writer b:standby holder:a",
+            ),
+            (
+                "transfer b; open b; transfer a c; lose a; write b !HandedOver",
+                "a:writer b:standby a>c holder:a",
+            ),
+            (
+                "transfer b; open b; lose b; transfer a; transfer b; open b; write b",
+                "a:standby b:writer holder:b",
+            ),
             (
                 "transfer b; transfer c; open b; write b !VolumeInUse",
                 "a:writer b:reader a>c holder:a",

@@ -223,15 +223,14 @@ impl Scenario {
 
     fn survey_clients(&self) -> Survey {
         let mut survey = Survey::default();
-        let Some(volume) = self.machine.cluster().find_volume("disk") else { return survey };
         let get_status = |name: &String| match self.clients.get(name) {
             Some(Client { is_silent: true, .. }) => ClientStatus::Silent,
             Some(Client { is_connected: true, .. }) => ClientStatus::Connected,
             _ => ClientStatus::Disconnected,
         };
-        survey
-            .claims
-            .extend(volume.claims.iter().map(|it| (it.claim_id, get_status(&it.owner.name))));
+        let claims = self.machine.cluster().iter_claims();
+        survey.claims.extend(claims.map(|(_, it)| (it.claim_id, get_status(&it.owner.name))));
+        let Some(volume) = self.machine.cluster().find_volume("disk") else { return survey };
         for attachment in &volume.attachments {
             for name in volume.iter_gateway_names(attachment) {
                 survey
