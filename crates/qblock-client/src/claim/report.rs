@@ -75,6 +75,7 @@ impl ClientContext {
                 holder: self.holder.clone(),
                 history_id: self.cluster.state().get_fixed_history_id(),
                 sequence: report.sequence.get(),
+                is_read_only: false,
                 changes,
             };
             let update = match self.cluster.call_controller(&request).await {

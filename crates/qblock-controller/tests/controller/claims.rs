@@ -255,8 +255,8 @@ async fn deletes_volume_of_revoked_id_although_other_gateway_is_silent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn ends_claim_of_ended_client_only_for_unfinished_import() {
-    for is_incomplete in [true, false] {
+async fn ends_claim_of_ended_client_only_for_reader_or_unfinished_import() {
+    for (is_incomplete, is_read_only) in [(true, false), (false, true), (false, false)] {
         run_test(async {
             let cluster = TestCluster::start(3, 2).await;
             let (name, size_bytes) = ("disk".into(), 1 << 20);
@@ -269,13 +269,14 @@ async fn ends_claim_of_ended_client_only_for_unfinished_import() {
             let volume_id = cluster.run_command(creation).await.unwrap().unwrap();
             let mut client = cluster.create_session("import", 1);
             client.peer = Peer::new(&cluster.network, Role::Admin, "admin");
-            client.attach_volume(volume_id).await.unwrap();
+            client.is_read_only = is_read_only;
+            assert_eq!(client.attach_volume(volume_id).await.is_err(), is_read_only);
             drop(client);
             let start_time = Instant::now();
 
             let result = cluster.change_volume("disk", DELETE).await;
 
-            assert_eq!(result.is_ok(), is_incomplete, "result={result:?}");
+            assert_eq!(result.is_ok(), is_incomplete || is_read_only, "result={result:?}");
             assert!(start_time.elapsed() >= Duration::from_secs(4));
         })
         .await;

@@ -238,6 +238,7 @@ pub fn build_creation(name: &str, is_multi_attach: bool) -> AdminCommand {
 pub struct TestSession {
     pub peer: Peer,
     pub holder: Holder,
+    pub is_read_only: bool,
     report_sequence: Cell<u64>,
 }
 
@@ -261,7 +262,13 @@ impl TestSession {
         };
         self.report_sequence.update(|sequence| sequence + 1);
         let (holder, sequence) = (self.holder.clone(), self.report_sequence.get());
-        let report = ReportClaims { history_id: None, holder, sequence, changes: vec![change] };
+        let report = ReportClaims {
+            history_id: None,
+            holder,
+            sequence,
+            is_read_only: self.is_read_only,
+            changes: vec![change],
+        };
         Ok(self.peer.call_leader(&report).await?.decode().volumes[0].clone())
     }
 
@@ -391,6 +398,7 @@ impl TestCluster {
         TestSession {
             peer: Peer::new(&self.network, Role::Gateway, gateway_name),
             holder,
+            is_read_only: false,
             report_sequence: Cell::new(0),
         }
     }

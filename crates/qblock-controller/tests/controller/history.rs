@@ -148,7 +148,13 @@ async fn refuses_session_of_other_history() {
             known_request_ids: Vec::new(),
             confirmed_check_id: 0,
         };
-        let report = ReportClaims { holder, history_id, sequence: 1, changes: Vec::new() };
+        let report = ReportClaims {
+            is_read_only: false,
+            holder,
+            history_id,
+            sequence: 1,
+            changes: Vec::new(),
+        };
         let volume = session.report_claim(volume_id, ClaimStatus::Opening).await.unwrap();
         let attach = AttachWriter { history_id, ..session.build_attach(&volume) };
 

@@ -162,6 +162,7 @@ fn create_claim(
         claim_id: ClaimId::new(xxh3_64(key.as_bytes())),
         owner: transcode(owner),
         is_gateway: true,
+        is_read_only: false,
         snapshot_name: None,
         target,
         revision,

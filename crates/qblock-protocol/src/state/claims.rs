@@ -111,14 +111,16 @@ impl fmt::Display for ClaimState {
 /// Records that the clients of one gateway, or one session of another client, use a bare name (W2).
 ///
 /// A gateway's claim stays with the name, also if that gets another target (W4). Any other client
-/// never reconnects, so its claim stays with the volume and ends with it. Its claim on a snapshot also
-/// ends once its session is silent and disconnected.
+/// never reconnects, so its claim stays with the volume and ends with it. Unless it can write to a complete
+/// volume, it also ends once its session is silent and disconnected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub claim_id: ClaimId,
     /// The session that reported the claim last.
     pub owner: Holder,
     pub is_gateway: bool,
+    /// Whether the owner is no gateway, and has declared that it never writes.
+    pub is_read_only: bool,
     /// The part of the export name after `@`.
     pub snapshot_name: Option<String>,
     pub target: ExportTarget,
@@ -289,7 +291,9 @@ impl VolumeEntry {
             return Err(AccessRefusal::Attached { name: name(), gateway_names });
         }
         let claim = (self.find_claim(claim_id))
-            .filter(|claim| claim.is_head() && claim.owner.name == client_name)
+            .filter(|claim| {
+                claim.is_head() && !claim.is_read_only && claim.owner.name == client_name
+            })
             .ok_or_else(|| AccessRefusal::ClaimEnded { name: name() })?;
         self.check_claim_state(claim)?;
         if claim.is_gateway { self.check_gateway_permitted(client_name) } else { Ok(()) }

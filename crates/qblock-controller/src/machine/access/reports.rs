@@ -19,6 +19,7 @@ pub(in crate::machine) type ReportSequences = BTreeMap<Holder, (u64, Revision)>;
 struct Reporter<'a> {
     session: &'a Holder,
     is_gateway: bool,
+    is_read_only: bool,
     revision: Revision,
 }
 
@@ -28,14 +29,15 @@ impl StateMachine {
         report: ReportClaims,
         is_gateway: bool,
     ) {
-        let ReportClaims { holder, sequence, changes, .. } = report;
+        let ReportClaims { holder, sequence, is_read_only, changes, .. } = report;
         let is_removed =
             is_gateway && self.cluster().revocations().contains(Role::Gateway, &holder.name);
         if is_removed || !self.record_sequence(&holder, sequence) {
             return;
         }
         let revision = self.state.get_next_revision();
-        let reporter = Reporter { session: &holder, is_gateway, revision };
+        let is_read_only = is_read_only && !is_gateway;
+        let reporter = Reporter { session: &holder, is_gateway, is_read_only, revision };
         let (mut volumes, mut former_claims) = (BTreeMap::new(), None);
         for change in &changes {
             match self.find_claimed_volume(change, is_gateway) {
@@ -112,7 +114,8 @@ impl StateMachine {
 }
 
 fn is_leased(volume: &VolumeEntry, claim: &Claim) -> bool {
-    !claim.is_gateway && (!claim.is_head() || volume.is_incomplete || !claim.state.is_active())
+    let may_write = claim.is_head() && !claim.is_read_only && claim.state.is_active();
+    !claim.is_gateway && (!may_write || volume.is_incomplete)
 }
 
 impl Reporter<'_> {
@@ -188,6 +191,7 @@ impl Reporter<'_> {
             claim_id: change.claim_id,
             owner: self.session.clone(),
             is_gateway: self.is_gateway,
+            is_read_only: self.is_read_only,
             snapshot_name: change.snapshot_name.clone(),
             target: change.target,
             revision: self.revision,

@@ -23,6 +23,8 @@ pub struct ReportClaims {
     pub history_id: Option<HistoryId>,
     /// Higher in each report of a session. A report with a lower or equal one has no effect.
     pub sequence: u64,
+    /// Whether the session never writes, like that of an export. It has no effect for a gateway.
+    pub is_read_only: bool,
     pub changes: Vec<ClaimChange>,
 }
 

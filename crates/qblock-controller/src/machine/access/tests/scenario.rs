@@ -153,8 +153,13 @@ impl Scenario {
         if let Some((status, claim)) = status.zip(client.claim.clone()) {
             client.sequence += 1;
             let (holder, changes) = (client.to_holder(name), vec![ClaimChange { status, ..claim }]);
-            let report =
-                ReportClaims { history_id: None, holder, sequence: client.sequence, changes };
+            let report = ReportClaims {
+                history_id: None,
+                holder,
+                sequence: client.sequence,
+                is_read_only: false,
+                changes,
+            };
             if status != ClaimStatus::Ended {
                 client.last_report = Some(report.clone());
             }
