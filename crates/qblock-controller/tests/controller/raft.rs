@@ -513,7 +513,12 @@ async fn awaits_silent_nodes_after_rollback_of_all_controllers_without_reboot() 
 async fn rewrites_databases_that_are_damaged_while_all_controllers_run() {
     run_test(async {
         let mut cluster = RaftCluster::start().await;
-        cluster.wait_for_followers("damaged-name").await;
+        cluster.admin.create_volume("damaged-name").await;
+        // A transaction rewrites the log's last page from redb's cache, which would undo the damage.
+        for index in 0..100 {
+            cluster.admin.create_volume(&format!("filler-{index}")).await;
+        }
+        cluster.wait_for_followers("last").await;
         let list_ids = async |cluster: &RaftCluster| {
             Vec::from_iter(cluster.list_controllers().await.iter().map(|it| it.raft_id))
         };
@@ -532,11 +537,8 @@ async fn rewrites_databases_that_are_damaged_while_all_controllers_run() {
         let setting = Setting::ScrubInterval(Duration::from_secs(1));
         cluster.admin.run_command(AdminCommand::ChangeSetting(setting)).await.unwrap();
 
-        wait_until("the files are intact", async || {
-            paths.iter().zip(inodes).all(|(path, inode)| {
-                fs::metadata(path).unwrap().ino() != inode
-                    || fs::read(path).unwrap().windows(12).any(|window| window == b"damaged-name")
-            })
+        wait_until("the files are replaced", async || {
+            paths.iter().zip(inodes).all(|(path, inode)| fs::metadata(path).unwrap().ino() != inode)
         })
         .await;
         cluster.restart_controllers(|_, _| {}).await;
