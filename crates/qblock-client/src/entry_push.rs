@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, select};
 use qblock_protocol::message::session::PushSignedState;
-use qblock_protocol::{GroupEntry, GroupId, NodeId, NodeMode, QUORUM_SIZE, SignedUpdate, VolumeId};
+use qblock_protocol::{GroupEntry, GroupId, NodeId, NodeMode, SignedUpdate, VolumeId, is_majority};
 use qblock_quorum::Cluster;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
@@ -125,5 +125,5 @@ fn list_node_ids(cluster: &Cluster) -> Vec<NodeId> {
 }
 
 fn has_majority(group: &GroupEntry, node_ids: &BTreeSet<NodeId>) -> bool {
-    group.members.iter().filter(|member| node_ids.contains(&member.node_id)).count() >= QUORUM_SIZE
+    is_majority(group.members.iter().filter(|member| node_ids.contains(&member.node_id)))
 }

@@ -40,5 +40,5 @@ pub use state::{
     GatewayTable, GroupEntry, GroupSet, HistorySummary, Holder, InvalidAttachmentId, Liveness,
     Loss, LossScope, Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT,
     ReplicaSetChange, Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate,
-    Transfer, VolumeEntry, VolumeLimits, WriterId, compute_device_bytes,
+    Transfer, VolumeEntry, VolumeLimits, WriterId, compute_device_bytes, is_majority,
 };

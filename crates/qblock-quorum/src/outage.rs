@@ -10,7 +10,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::{
-    GroupEntry, GroupId, Liveness, PageMask, QUORUM_SIZE, Role, StripeIndex, VolumeId,
+    GroupEntry, GroupId, Liveness, PageMask, Role, StripeIndex, VolumeId, is_majority,
 };
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
@@ -87,8 +87,7 @@ impl Cluster {
             let target = (Role::Node, node.name.clone());
             timeout_at(deadline, self.probe_link(&target, &node.address)).await == Ok(true)
         });
-        let reply_count = join_all(probes).await.into_iter().filter(|&has_reply| has_reply).count();
-        if reply_count >= QUORUM_SIZE {
+        if is_majority(join_all(probes).await.into_iter().filter(|&has_reply| has_reply)) {
             return false;
         }
         // A node that has crashed, or whose disk hangs, refuses connections before the map shows it as down.
@@ -101,7 +100,7 @@ impl Cluster {
         let state = self.state();
         let is_group_up = |group: &GroupEntry| {
             let nodes = group.iter_voters().filter_map(|voter| state.get_node(voter.node_id));
-            nodes.filter(|node| node.liveness == Liveness::Up).count() >= QUORUM_SIZE
+            is_majority(nodes.filter(|node| node.liveness == Liveness::Up))
         };
         if !self.has_outage() {
             return None;
@@ -129,8 +128,7 @@ impl Cluster {
 
     /// Returns whether the voters of `group` that are not suspected are no majority.
     pub fn is_majority_suspected(&self, group: &GroupEntry) -> bool {
-        group.iter_voters().filter(|voter| !self.is_node_suspected(voter.node_id)).count()
-            < QUORUM_SIZE
+        !is_majority(group.iter_voters().filter(|voter| !self.is_node_suspected(voter.node_id)))
     }
 
     /// Waits while the stripe's group has an outage. Fails once it has lasted for `quorum_timeout`

@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::session::{FetchEntries, FetchState};
-use qblock_protocol::{GroupId, NodeMode, QUORUM_SIZE, Role, SignedUpdate, StripeIndex, VolumeId};
+use qblock_protocol::{
+    GroupId, NodeMode, QUORUM_SIZE, Role, SignedUpdate, StripeIndex, VolumeId, is_majority,
+};
 use qblock_rpc::{Connection, RpcError};
 use tokio::task::spawn_local;
 
@@ -67,8 +69,7 @@ impl Cluster {
                     node_ids.insert(node_id);
                     if self.state().iter_groups().any(|(_, group)| {
                         let members = group.members.iter();
-                        members.filter(|member| node_ids.contains(&member.node_id)).count()
-                            >= QUORUM_SIZE
+                        is_majority(members.filter(|member| node_ids.contains(&member.node_id)))
                     }) {
                         return Ok(());
                     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use qblock_protocol::{
-    ClusterState, GroupEntry, Member, NodeEntry, QUORUM_SIZE, STRIPE_BYTES, StripeIndex,
-    VolumeEntry, compute_group_id,
+    ClusterState, GroupEntry, Member, NodeEntry, STRIPE_BYTES, StripeIndex, VolumeEntry,
+    compute_group_id, is_majority,
 };
 use serde::Serialize;
 
@@ -38,7 +38,7 @@ impl Availability {
                 let node = state.get_node(member.node_id);
                 node.is_some_and(|node| node.to_member() == *member && is_serving(node, group))
             };
-            let is_unavailable = group.iter_voters().filter(is_available).count() < QUORUM_SIZE;
+            let is_unavailable = !is_majority(group.iter_voters().filter(is_available));
             let missing_count = group.members.iter().filter(|member| !is_available(member)).count();
             let is_degraded = missing_count > 0 && !is_unavailable;
             availability.missing_member_count += missing_count;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use qblock_protocol::message::inspect::{CopyClass, CopyReport, LocateBlock};
 use qblock_protocol::{
-    LayerId, NodeId, PayloadStatus, QUORUM_SIZE, Record, RecordKind, VolumeEntry,
+    LayerId, NodeId, PayloadStatus, Record, RecordKind, VolumeEntry, is_majority,
 };
 
 use super::Admin;
@@ -50,7 +50,7 @@ impl BlockCopies {
             let votes = self
                 .iter_required(layer_id)
                 .filter(|other| other.state.ballot == copy.state.ballot);
-            let record = if copy.state.is_committed || votes.count() >= QUORUM_SIZE {
+            let record = if copy.state.is_committed || is_majority(votes) {
                 Some(copy.state.record)
             } else {
                 copy.committed_predecessor

@@ -3,8 +3,8 @@
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::inspect::{CopyClass, LocateBlock};
 use qblock_protocol::{
-    BLOCK_BYTES, BlockIndex, GroupEpoch, GroupId, LayerId, Member, NodeId, PayloadStatus,
-    QUORUM_SIZE, Record, RecordKind, VolumeEntry, compute_group_id,
+    BLOCK_BYTES, BlockIndex, GroupEpoch, GroupId, LayerId, Member, NodeId, PayloadStatus, Record,
+    RecordKind, VolumeEntry, compute_group_id, is_majority,
 };
 use serde::Serialize;
 
@@ -86,9 +86,7 @@ impl Admin {
         let is_reachable = |member: &&Member| {
             !unreachable_node_ids.contains(&member.node_id) && !state.is_member_lost(**member)
         };
-        if record == Record::ABSENT
-            && group.members.iter().filter(is_reachable).count() < QUORUM_SIZE
-        {
+        if record == Record::ABSENT && !is_majority(group.members.iter().filter(is_reachable)) {
             return Err(AdminError::BlockUnknown { replica_set });
         }
         Ok(BlockLocation {

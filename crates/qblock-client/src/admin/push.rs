@@ -14,8 +14,8 @@ use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
-    ClusterState, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Revision, StateUpdate,
-    VolumeId, guard,
+    ClusterState, Liveness, NodeId, NodeMode, REPLICA_COUNT, Revision, StateUpdate, VolumeId,
+    guard, is_majority,
 };
 use tokio::time::{sleep, timeout};
 
@@ -157,5 +157,5 @@ fn has_no_majority(state: &ClusterState) -> bool {
 }
 
 fn has_majority(node_ids: &[NodeId], confirmed_ids: &BTreeSet<NodeId>) -> bool {
-    node_ids.iter().filter(|node_id| confirmed_ids.contains(node_id)).count() >= QUORUM_SIZE
+    is_majority(node_ids.iter().filter(|node_id| confirmed_ids.contains(node_id)))
 }

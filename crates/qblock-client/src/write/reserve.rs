@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::task::Poll;
 
 use qblock_protocol::message::block::{BlockError, Release, RowDemand, Shortage, SlotDemand};
-use qblock_protocol::{NodeId, QUORUM_SIZE, RecordKind};
+use qblock_protocol::{NodeId, RecordKind, is_majority};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
@@ -78,7 +78,7 @@ impl Round {
         };
         // A full member cannot stand in for one that has granted credits and then become silent.
         let is_full = |voter: &Voter| !voter.credit_use.is_covered && voter.is_full(&self.context);
-        self.voters.iter().filter(is_covered).count() >= QUORUM_SIZE
+        is_majority(self.voters.iter().filter(is_covered))
             && !self.voters.iter().any(|voter| is_full(voter) || self.needs_space_check(voter))
     }
 
@@ -139,7 +139,7 @@ impl Round {
         let indexes = (0..self.blocks.len()).filter(|&index| !self.has_quorum(index));
         let mut refusals = indexes
             .flat_map(|index| self.voters.iter().filter_map(move |voter| voter.get_refusal(index)));
-        self.voters.iter().filter(is_reachable).count() >= QUORUM_SIZE
+        is_majority(self.voters.iter().filter(is_reachable))
             && refusals.any(|refusal| {
                 matches!(refusal, BlockError::OutOfSpace { shortage, .. } if shortage != Shortage::Buffers)
             })

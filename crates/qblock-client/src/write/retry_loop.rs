@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::block::{PollDiscardQueue, Shortage};
 use qblock_protocol::timeouts::{MAX_RETRY_DELAY, SPACE_POLL_INTERVAL};
-use qblock_protocol::{BlockKey, Member, NodeId, QUORUM_SIZE};
+use qblock_protocol::{BlockKey, Member, NodeId, is_majority};
 use qblock_quorum::{Backoff, QuorumError, RetryDeadline};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -397,7 +397,7 @@ impl<'a> Write<'a> {
 /// holder of a write that reaches a single member, and see that write later (R5).
 fn is_fence_on_majority(round: &Round) -> bool {
     let connections = round.voters.iter().filter_map(|voter| voter.connection.as_ref());
-    connections.filter(|it| round.context.spaces.has_fence(it, round.header)).count() >= QUORUM_SIZE
+    is_majority(connections.filter(|it| round.context.spaces.has_fence(it, round.header)))
 }
 
 /// Returns once the discard has precedence on `node_id`, or that node fails to reply. Each of the

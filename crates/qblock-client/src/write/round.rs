@@ -7,7 +7,7 @@ use std::task::Context;
 use qblock_protocol::message::block::{
     AcceptMode, Admission, BlockError, VoteError, VoteHeader, WriteReply,
 };
-use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
+use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, is_majority};
 use qblock_quorum::{
     CallError, NodeConnection, QuorumError, VoteCondition, VoteSubscription, Votes,
 };
@@ -424,7 +424,7 @@ impl Round {
                 _ => voter.is_waiting() || self.get_granted_mask(voter) & (1 << index) != 0,
             };
             // A member that has only persisted the block needs every other block on a majority too.
-            let is_impossible = self.voters.iter().filter(can_grant).count() < QUORUM_SIZE
+            let is_impossible = !is_majority(self.voters.iter().filter(can_grant))
                 || !self.voters.iter().any(Voter::is_waiting);
             self.voters.iter().filter_map(move |voter| {
                 if let VoterStatus::Failed(error) = &voter.status {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{ControlError, NodeCommand, NodeDescription};
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{Liveness, Member, NodeEntry, NodeMode, QUORUM_SIZE, Revision, Role};
+use qblock_protocol::{Liveness, Member, NodeEntry, NodeMode, Revision, Role, is_majority};
 use serde::{Deserialize, Serialize};
 
 use super::labels::{Labels, resolve_labels};
@@ -221,7 +221,7 @@ impl StateMachine {
 
     fn has_unavailable_group(&self) -> bool {
         self.cluster().iter_groups().any(|(_, group)| {
-            group.members.iter().filter(|&&member| self.is_member_up(member)).count() < QUORUM_SIZE
+            !is_majority(group.members.iter().filter(|&&member| self.is_member_up(member)))
         })
     }
 

@@ -4,7 +4,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::control::MAX_CONTROL_WAIT;
 use qblock_protocol::message::session::{FetchState, PushState};
-use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, Revision, Role, VolumeId, guard};
+use qblock_protocol::{
+    GroupEntry, Member, QUORUM_SIZE, Revision, Role, VolumeId, guard, is_majority,
+};
 use qblock_rpc::Connection;
 use tokio::time::timeout;
 
@@ -55,9 +57,9 @@ impl Leader {
         let state = machine.cluster();
         let start_index = state.revision().get().checked_rem(state.group_count().into())? as usize;
         let groups = state.iter_groups().skip(start_index).chain(state.iter_groups());
-        groups.map(|(_, &group)| group).find(|group| {
-            group.members.iter().filter(|&&it| machine.is_member_up(it)).count() >= QUORUM_SIZE
-        })
+        groups
+            .map(|(_, &group)| group)
+            .find(|group| is_majority(group.members.iter().filter(|&&it| machine.is_member_up(it))))
     }
 
     /// Has `member` store all changes that it lacks. Both calls use one connection, so that they reach

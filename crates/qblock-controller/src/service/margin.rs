@@ -1,7 +1,7 @@
 //! Limits the revisions that no node is known to have, so that a rebuild's margin covers them.
 
 use qblock_protocol::message::control::{AdminCommand, ControlError};
-use qblock_protocol::{GroupEntry, QUORUM_SIZE, Revision, guard};
+use qblock_protocol::{GroupEntry, QUORUM_SIZE, Revision, guard, is_majority};
 
 use super::HandlerResult;
 use super::leader::Leader;
@@ -40,8 +40,7 @@ impl Leader {
         }
         if self.borrow_machine().cluster().iter_groups().any(|(_, group)| {
             let members = group.members.iter();
-            members.filter(|&&member| self.borrow_machine().is_member_up(member)).count()
-                >= QUORUM_SIZE
+            is_majority(members.filter(|&&member| self.borrow_machine().is_member_up(member)))
         }) {
             return Err(self.create_retry_error());
         }

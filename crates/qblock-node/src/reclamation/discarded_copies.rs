@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::inspect::FindDiscardedBlocks;
-use qblock_protocol::{BlockState, GroupId, QUORUM_SIZE, RecordKind};
+use qblock_protocol::{BlockState, GroupId, QUORUM_SIZE, RecordKind, is_majority};
 use qblock_store::{DropCandidate, DropError, DropEvidence, Scope};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -159,7 +159,7 @@ async fn drop_discarded_copies(
         let replies = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
         (replies.len() >= QUORUM_SIZE).then_some(())?;
         let discarded_copies = copies.iter().enumerate().filter(|&(index, _)| {
-            replies.iter().filter(|reply| reply.get(index) == Some(&true)).count() >= QUORUM_SIZE
+            is_majority(replies.iter().filter(|reply| reply.get(index) == Some(&true)))
         });
         for batch in Vec::from_iter(discarded_copies).chunks(DROP_BATCH_SIZE) {
             replica.log.wait_for_space(DROP_BATCH_SIZE, 0).await;

@@ -7,6 +7,11 @@ use crate::{GroupEpoch, Incarnation, NodeId, Revision};
 pub const REPLICA_COUNT: usize = 3;
 pub const QUORUM_SIZE: usize = 2;
 
+/// Returns whether `members`, which are distinct members of one group, are a majority of it.
+pub fn is_majority(members: impl Iterator) -> bool {
+    members.count() >= QUORUM_SIZE
+}
+
 /// One incarnation of a node (R9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Member {

@@ -40,7 +40,7 @@ pub use self::entry::{EntryId, EntryVersion};
 pub use self::failure_domain::FailureDomains;
 pub use self::gateways::GatewayTable;
 pub use self::group::{
-    ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
+    ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, is_majority,
 };
 pub use self::history::HistorySummary;
 pub use self::losses::{GroupSet, Loss, LossScope};
@@ -149,7 +149,7 @@ impl ClusterState {
 
     /// Returns whether only an operator's rebuild can make `group` available again (R9).
     pub fn is_majority_lost(&self, group: &GroupEntry) -> bool {
-        group.members.iter().filter(|&&member| !self.is_member_lost(member)).count() < QUORUM_SIZE
+        !is_majority(group.members.iter().filter(|&&member| !self.is_member_lost(member)))
     }
 
     pub fn deleted_volumes(&self) -> &Revised<DeletedVolumes> {

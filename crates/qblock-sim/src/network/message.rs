@@ -86,7 +86,7 @@ impl fmt::Display for Message {
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
                 ReportClaims, ReportConnections, AttachWriter, PollSession, Detach, RenewAttachment,
                 DeclineRelease, FenceSilentHolder;
-            position: StorePositions, ReportPosition;
+            position: StorePositions, StoreOnWitnesses, ReportPosition;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
             pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
             rows: GrantRows, RequestRows, CountFreeRows;

@@ -12,6 +12,7 @@ use qblock_protocol::message::session::{PushState, StoreFence};
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
     ChangeOutcome, ClusterState, NodeId, QUORUM_SIZE, REPLICA_COUNT, StateUpdate, guard,
+    is_majority,
 };
 use qblock_quorum::{VoterPosition, WitnessPolicy};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -30,19 +31,23 @@ struct FenceVotes {
 }
 
 impl FenceVotes {
-    fn count_votes(&self, node_ids: &ReplicaSet) -> usize {
-        node_ids.iter().filter(|node_id| self.confirmed_ids.contains(node_id)).count()
+    fn iter_voters(&self, node_ids: ReplicaSet) -> impl Iterator<Item = NodeId> {
+        node_ids.into_iter().filter(|node_id| self.confirmed_ids.contains(node_id))
+    }
+
+    fn has_majority(&self, node_ids: &ReplicaSet) -> bool {
+        is_majority(self.iter_voters(*node_ids))
     }
 
     /// Returns the members that have stored the fence, if there are exactly two.
     fn find_pair(&self, node_ids: &ReplicaSet) -> Option<Pair> {
-        let mut voter_ids = node_ids.iter().filter(|node_id| self.confirmed_ids.contains(node_id));
-        let (&first, &second) = (voter_ids.next()?, voter_ids.next()?);
+        let mut voter_ids = self.iter_voters(*node_ids);
+        let (first, second) = (voter_ids.next()?, voter_ids.next()?);
         voter_ids.next().is_none().then_some([first.min(second), first.max(second)])
     }
 
     fn is_certified(&self, node_ids: &ReplicaSet) -> bool {
-        self.count_votes(node_ids) >= guard!("R20.fence", REPLICA_COUNT, else QUORUM_SIZE)
+        self.iter_voters(*node_ids).count() >= guard!("R20.fence", REPLICA_COUNT, else QUORUM_SIZE)
             || self.find_pair(node_ids).is_some_and(|pair| self.certified_pairs.contains(&pair))
     }
 }
@@ -73,7 +78,7 @@ impl Admin {
             // Most third votes arrive by then, which saves their groups the certificate's messages.
             let mut pair_time = None;
             while !replica_sets.is_empty() {
-                if replica_sets.iter().all(|node_ids| votes.count_votes(node_ids) >= QUORUM_SIZE) {
+                if replica_sets.iter().all(|node_ids| votes.has_majority(node_ids)) {
                     pair_time
                         .get_or_insert_with(|| Instant::now() + self.cluster.get_hedge_delay());
                 }
@@ -88,7 +93,7 @@ impl Admin {
                     biased;
                     () = &mut deadline => {
                         if pair_time.is_none() {
-                            replica_sets.retain(|node_ids| votes.count_votes(node_ids) < QUORUM_SIZE);
+                            replica_sets.retain(|node_ids| !votes.has_majority(node_ids));
                         }
                         let node_ids: BTreeSet<_> = replica_sets.into_iter().flatten().collect();
                         let missing_ids = node_ids.difference(&votes.confirmed_ids);
