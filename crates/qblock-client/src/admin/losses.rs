@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::BlockQuery;
-use qblock_protocol::message::control::{ControlError, ListOutdatedClients, VolumeCommand};
+use qblock_protocol::message::control::{
+    ControlError, GetStatus, ListOutdatedClients, VolumeCommand,
+};
 use qblock_protocol::{
     BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockIndex, ClusterState, LossScope, PageMask, RecordKind,
     STRIPE_BYTES, StripeIndex, VolumeEntry, VolumeId, compute_device_bytes, compute_group_id,
@@ -58,12 +60,10 @@ fn iter_ancestry<'a>(
 }
 
 /// Lists the volumes of `volume_ids`, and those that descend from them.
-fn list_with_clones<'a>(
-    state: &'a ClusterState,
-    volume_ids: &BTreeSet<VolumeId>,
-) -> Vec<&'a Arc<VolumeEntry>> {
+fn list_with_clones(state: &ClusterState, volume_ids: &BTreeSet<VolumeId>) -> Vec<VolumeId> {
     let is_listed = |volume: &Arc<VolumeEntry>| volume_ids.contains(&volume.volume_id);
-    state.iter_volumes().filter(|volume| iter_ancestry(state, volume).any(is_listed)).collect()
+    let volumes = state.iter_volumes().filter(|volume| iter_ancestry(state, volume).any(is_listed));
+    volumes.map(|volume| volume.volume_id).collect()
 }
 
 fn list_chain(state: &ClusterState, volume: &Arc<VolumeEntry>, target: ReadTarget) -> Chain {
@@ -131,31 +131,35 @@ impl Admin {
         }
         let loss_change_count = volume.loss_change_count;
         self.change_volume(&volume.name, VolumeCommand::AcceptLosses { loss_change_count }).await?;
-        self.wait_for_users(volume.volume_id).await;
+        if let Err(error) = self.wait_for_readers(volume.volume_id).await {
+            tracing::warn!(%error, "the gateways give EIO until they reach a leader");
+        }
         Ok(())
     }
 
-    /// Waits until the users of the volume and its clones know the cached state. One that misses an
-    /// acceptance only keeps failing the reads, until it reaches the leader.
-    async fn wait_for_users(&self, volume_id: VolumeId) {
-        let (request, user_names) = {
+    /// Waits until the clients that can read the volume know the cached state, except for the gateways
+    /// that are down. One that misses an acceptance only keeps failing the reads, until it reaches the
+    /// leader.
+    async fn wait_for_readers(&self, volume_id: VolumeId) -> Result<(), AdminError> {
+        let request = {
             let state = self.cluster.state();
-            let volumes = list_with_clones(&state, &BTreeSet::from([volume_id]));
-            let names = volumes.iter().flat_map(|volume| volume.iter_user_names()).cloned();
-            let volume_ids = volumes.iter().map(|volume| volume.volume_id).collect();
-            let revision = state.highest_revision();
-            (ListOutdatedClients { revision, volume_ids }, BTreeSet::from_iter(names))
+            let volume_ids = list_with_clones(&state, &BTreeSet::from([volume_id]));
+            ListOutdatedClients { revision: state.highest_revision(), volume_ids }
         };
         let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
-        while let Ok(names) = self.call_leader(&request).await
-            && !names.is_disjoint(&user_names)
-        {
+        loop {
+            let mut client_names = self.call_leader(&request).await?;
+            if !client_names.is_empty() {
+                let status =
+                    self.query_leader(&GetStatus { known_revision: request.revision }).await?;
+                client_names.retain(|name| !status.down_gateway_names.contains(name));
+            }
+            if client_names.is_empty() {
+                return Ok(());
+            }
             if Instant::now() >= deadline {
-                let names = &names & &user_names;
-                return tracing::warn!(
-                    ?names,
-                    "these clients give EIO until they reach the leader"
-                );
+                tracing::warn!(?client_names, "these clients give EIO until they reach the leader");
+                return Ok(());
             }
         }
     }
@@ -196,8 +200,7 @@ impl Admin {
                 .filter(|volume| !volume.snapshots.is_empty() && is_affected(volume))
                 .map(|volume| volume.volume_id)
                 .collect();
-            let volumes = list_with_clones(&state, &affected_ids);
-            let volume_ids = volumes.iter().map(|volume| volume.volume_id).collect();
+            let volume_ids = list_with_clones(&state, &affected_ids);
             ListOutdatedClients { revision: state.revision(), volume_ids }
         };
         if request.volume_ids.is_empty() {
