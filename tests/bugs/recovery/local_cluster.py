@@ -197,6 +197,15 @@ class LocalCluster:
         handle.connect_uri(self.get_uri(volume, gateway_index))
         return handle
 
+    def try_open_volume(self, volume: str, gateway_index: int, timeout_seconds: float) -> nbd.NBD | None:
+        """Return None if the handshake still waits for the cluster after `timeout_seconds`."""
+        handle = nbd.NBD()
+        handle.aio_connect_uri(self.get_uri(volume, gateway_index))
+        deadline = time.monotonic() + timeout_seconds
+        while handle.aio_is_connecting() and time.monotonic() < deadline:
+            handle.poll(200)
+        return handle if handle.aio_is_ready() else None
+
 
 def run_scenario(scenario):
     """Exit with 1 if `scenario` returns a description of the bug, 0 if None, and 2 if it raises."""

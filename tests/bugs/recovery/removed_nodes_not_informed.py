@@ -71,7 +71,9 @@ def run_test():
         running_nodes = [f"node-{index}" for index in range(13) if cluster.get_pid(f"node-{index}")]
         print_progress("running:", running_nodes)
         try:
-            generations = set(read_generations(cluster.open_volume("quickstart", 1), 4))
+            if not (reader := cluster.try_open_volume("quickstart", 1, timeout_seconds=60)):
+                return None
+            generations = set(read_generations(reader, 4))
         except nbd.Error:
             return None
         return None if generations == {2} else f"gateway-1 reads {generations=} after gateway-0 has read generation 2"

@@ -51,7 +51,9 @@ def run_test():
             cluster.run_command("cluster", "start-process", name, check=False)
         time.sleep(2)
         try:
-            generations = set(read_generations(cluster.open_volume("quickstart", 1), 4))
+            if not (reader := cluster.try_open_volume("quickstart", 1, timeout_seconds=60)):
+                return None
+            generations = set(read_generations(reader, 4))
         except nbd.Error:
             return None
         return (
