@@ -8,15 +8,23 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, pending, ready};
+use futures::future::{join, join_all, pending};
 use futures::stream::{FuturesUnordered, StreamExt};
+use qblock_protocol::message::control::ListControllers;
 use qblock_protocol::message::session::{Hello, PushState};
 use qblock_protocol::timeouts::MAX_RECONNECT_DELAY;
-use qblock_protocol::{NodeEntry, NodeId, NodeMode, StateUpdate};
-use qblock_rpc::{Connection, Refusal, RpcError};
+use qblock_protocol::{NodeEntry, NodeId, NodeMode, StateUpdate, guard};
+use qblock_rpc::{Refusal, RpcError};
 use tokio::time::{sleep, timeout};
 
 use crate::Cluster;
+
+/// Time in which every process that knows of a removal has called the node.
+const CALL_WAIT: Duration = MAX_RECONNECT_DELAY.saturating_mul(3);
+
+fn is_revocation<T>(reply: &Result<T, RpcError>) -> bool {
+    matches!(reply, Err(RpcError::Refused(Refusal::CertificateRevoked { .. })))
+}
 
 impl Cluster {
     /// Calls every `MAX_RECONNECT_DELAY`, so that a starting node is told before it votes (R9).
@@ -37,11 +45,13 @@ impl Cluster {
         }
     }
 
-    /// Returns whether another node refuses the certificate of this one, `own_id`, as revoked. It
-    /// asks none if a majority of the controllers is reachable, because they refuse it too.
-    pub async fn is_removal_known_to_nodes(&self, own_id: NodeId, reply_timeout: Duration) -> bool {
-        if timeout(reply_timeout, self.reaches_controller_majority()).await == Ok(true) {
-            return false;
+    /// Returns whether a controller or node refuses the certificate of this node, `own_id`, as revoked.
+    /// Unless a majority of the controllers replies, it also leaves time for a call from a process that
+    /// this node cannot reach.
+    pub async fn is_own_removal_known(&self, own_id: NodeId, reply_timeout: Duration) -> bool {
+        let call_delay = sleep(guard!("R9.start-awaits-removal", CALL_WAIT, else Duration::ZERO));
+        if let Ok(Some(is_removed)) = timeout(reply_timeout, self.ask_controllers()).await {
+            return is_removed && guard!("R9.controllers-refuse-removed-node");
         }
         let connections: Vec<_> = (self.state().iter_nodes())
             .filter(|node| node.node_id != own_id && node.mode != NodeMode::Removed)
@@ -49,18 +59,25 @@ impl Cluster {
             .collect();
         let calls = connections.into_iter().map(async |connection| {
             let reply = timeout(reply_timeout, connection.call(&Hello::default())).await;
-            matches!(reply, Ok(Err(RpcError::Refused(Refusal::CertificateRevoked { .. }))))
+            reply.is_ok_and(|reply| is_revocation(&reply))
         });
-        join_all(calls).await.contains(&true)
+        join(join_all(calls), call_delay).await.0.contains(&true)
     }
 
-    async fn reaches_controller_majority(&self) -> bool {
+    /// Returns whether one refuses this process as revoked, or `None` if no majority replies.
+    async fn ask_controllers(&self) -> Option<bool> {
         let controllers = self.connect_controllers();
-        let majority_count = controllers.len() / 2 + 1;
-        let results: FuturesUnordered<_> =
-            controllers.iter().map(Connection::wait_until_connected).collect();
-        let connected = results.filter(|result| ready(result.is_ok()));
-        connected.take(majority_count).count().await == majority_count
+        let mut missing_count = controllers.len() / 2 + 1;
+        let mut replies: FuturesUnordered<_> =
+            controllers.iter().map(|controller| controller.call(&ListControllers)).collect();
+        while missing_count > 0 {
+            let reply = replies.next().await?;
+            if is_revocation(&reply) {
+                return Some(true);
+            }
+            missing_count -= usize::from(reply.is_ok());
+        }
+        Some(false)
     }
 
     fn list_nodes_to_inform(&self) -> Vec<NodeEntry> {

@@ -11,11 +11,11 @@ pub(super) async fn inform_removed_nodes(replica: Rc<Replica>) {
     match replica.cluster.inform_removed_nodes().await {}
 }
 
-/// Never returns if another node knows of the removal. The refusal of a heartbeat stops the node.
+/// Never returns if another process knows of the removal. The refusal of a heartbeat stops the node.
 pub(super) async fn abstain_if_removed(replica: &Replica, node_id: NodeId) {
     let reply_timeout = replica.config.membership.reply_timeout;
-    if replica.cluster.is_removal_known_to_nodes(node_id, reply_timeout).await {
-        tracing::warn!("another node reports that this node was removed");
+    if replica.cluster.is_own_removal_known(node_id, reply_timeout).await {
+        tracing::warn!("another process reports that this node was removed");
         pending().await
     }
 }

@@ -11,7 +11,7 @@ use qblock_protocol::message::change::{ListRecentEntries, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, Heartbeat, RegisterNode};
 use qblock_protocol::message::position::{ConfirmStart, ReportPosition, StorePositions};
 use qblock_protocol::message::repair::{CompareDigests, ReportMissed};
-use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::message::session::{LogPosition, PushState, Witness};
 use qblock_protocol::{Method, NodeId};
 use qblock_sim::{Cluster, ClusterOptions, MachineImage, Message, RuleAction, RuleId};
 use tokio::time::{sleep, timeout};
@@ -229,6 +229,51 @@ fn waits_after_restore_and_removal_without_controllers() {
 
         assert_node_waits(&cluster, &members.subject).await;
     });
+}
+
+/// Removes a stopped member, and lets only the controllers and the writer learn of that.
+async fn remove_stopped_member(cluster: &Cluster) -> String {
+    let subject = write_first_value(cluster).await.subject;
+    cluster.kill_process(&subject);
+    cluster.network().add_rule(RuleAction::Drop, |message| {
+        let is_from_operator = message.sender.starts_with("admin");
+        message.is_request::<Heartbeat>()
+            || (is_from_operator && message.receiver.starts_with("node"))
+    });
+    // No node stores the change.
+    cluster.remove_node(&subject).await.unwrap_err();
+    subject
+}
+
+async fn assert_restart_never_votes(cluster: &Rc<Cluster>, name: &str) {
+    cluster.start_process(name);
+    for _ in 0..2000 {
+        assert!(!is_voting(cluster, name));
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+#[test]
+fn abstains_after_restart_if_controllers_refuse_it_as_removed() {
+    Cluster::run(create_options(4), async |cluster| {
+        let name = remove_stopped_member(&cluster).await;
+        drop_requests::<PushState>(&cluster, &name);
+
+        assert_restart_never_votes(&cluster, &name).await;
+    });
+}
+
+#[test]
+fn abstains_after_restart_if_only_gateway_knows_of_its_removal() {
+    for seed in 0..4 {
+        Cluster::run(ClusterOptions { seed, ..create_options(4) }, async |cluster| {
+            let name = remove_stopped_member(&cluster).await;
+            kill_controllers(&cluster);
+            sleep(Duration::from_millis(50 * seed)).await;
+
+            assert_restart_never_votes(&cluster, &name).await;
+        });
+    }
 }
 
 #[test]
