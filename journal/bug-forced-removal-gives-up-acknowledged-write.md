@@ -46,3 +46,7 @@ The random schedules now take this round trip too. Other scripted scenarios do n
 
 An independent model-run review upheld that one round trip cannot suffice: whatever the writer sends together with its accepts, to any process, is the same in both
 executions.
+
+## Later
+
+The synced mark is gone: R17 now adds a [loss](losses.md) instead of returning the predecessor. A write with two votes still takes a second round trip, for its [certificate](certificates.md).

@@ -40,3 +40,7 @@ which is reversible, until a partner or the controllers return. Ending their inc
 
 An independent model-run review of the later additions upheld that the nodes must abstain. It did not uphold their retirement when the gateway stops: the evidence need
 not vanish, because a node could journal its suspension.
+
+## Later
+
+Gateways and controllers no longer store positions: see [certificates](certificates.md).

@@ -14,3 +14,7 @@ The slow time also ends after one idle second. Cost: an occasional writer waits 
 ## Test
 
 `tests/bugs/history/past_stall_skips_controller_witness.py`, which failed before the fix.
+
+## Later
+
+Gateways and controllers no longer store positions: see [certificates](certificates.md).

@@ -29,3 +29,7 @@ Without a majority of the controllers, the table is the only third record, so wr
 ## Review
 
 An independent model-run review agreed for three nodes. In a larger cluster, a node outside the group could store the positions, so a fix seems possible there.
+
+## Later
+
+[Certificates](certificates.md) removed the table. No write uses the disk of a gateway or controller.

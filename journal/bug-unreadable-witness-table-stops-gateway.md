@@ -13,3 +13,7 @@ The gateway logs the error and uses the rows before it. Cost: it cannot present 
 ## Test
 
 `tests/bugs/history/unreadable_witness_table_stops_gateway.py`, which failed before.
+
+## Later
+
+Gateways and controllers no longer store positions: see [certificates](certificates.md).
