@@ -12,7 +12,7 @@ Writes and syncs succeed on an open file that has no name.
 
 ## Fix
 
-Before a log frame counts as durable, and with each space report, the node compares the device and inode number at each file's path
+Before a log frame counts as durable, also that of an idle node's disk probe, the node compares the device and inode number at each file's path
 with those of its descriptor. If they differ it exits, and its next start rejoins with an empty directory.
 
 ## Test

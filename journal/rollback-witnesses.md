@@ -1,5 +1,7 @@
 # Witnesses of a rollback
 
+Replaced by [confirming a start](confirming-a-start.md).
+
 ## Problem
 
 The fault model excludes a disk that is rolled back while all its witnesses are unreachable. Of 1,024,000 schedules on 9007bcb,

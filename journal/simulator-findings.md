@@ -231,6 +231,6 @@ They come from 201,000 schedules. Each seed is an expected failure in the simula
 | Seed | Symptom | What is known |
 | --- | --- | --- |
 | 2140014300 | A node voted without a record | [A bug of the recovery](bug-restored-files-lose-record.md) |
-| 340058282 | A node lacked a record without evidence | It had been removed by force, and was then restored and started while the controllers were down. It sent no vote. Not diagnosed; possibly an error of the check |
+| 340058282 | A node lacked a record without evidence | It had been removed by force, and was then restored and started while the controllers were down. It sent no vote. [An undetected rollback](confirming-a-start.md#seed-340058282) |
 | 340050581 | A node kept one row too few for a key that it had missed (R16) | During a drain and a flatten. Its table was nearly empty, and no request failed. Not diagnosed |
 | 340056601 | The open of a snapshot failed with `NameUnconfirmed` after 2 s | It followed a leader change, a revert and outages of two nodes. Not diagnosed |

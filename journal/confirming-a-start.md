@@ -1,0 +1,80 @@
+# Confirming a node's start
+
+This replaces the [timed wait for witnesses](rollback-witnesses.md). [Certificates](certificates.md) are its other half.
+
+## Problem
+
+A restarted node voted after 500 ms and the reply of any one partner. If its machine had been restored and the other holder of a write was down, it formed a majority
+with the member that had missed the write. Each patch moved the evidence to one more place: gateways' tables, the controllers, commit marks, a file that was synced before
+every vote. The last one doubled the write latency, and the simulator still excused 665 of 201,000 schedules as undetectable.
+
+No protocol can write with two nodes, restart with two nodes, and survive such a restore: a crash and a restore leave the same bytes. So some start must wait. The
+decision is which.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Every start needs both partners | A process restart with one node down would stop its groups |
+| Every reboot needs both partners | Smallest. At 600 nodes a power loss usually leaves a dead node, so nearly all volumes would wait for the operator |
+| A marker of a clean shutdown, on disk | An image contains it, and a kill does not write it |
+| **A position on tmpfs for restarts; both partners, or one and two witnesses, for reboots** | Only a reboot without witnesses waits. The cost is one `pwrite` to tmpfs per batch of votes |
+
+The runtime position is written with `pwrite`, not through a mapping: a kill cannot tear a system call's copy into one page, so it needs no checksum and no second slot.
+
+## What the model did not have
+
+The rules were model-checked for one key of one group with fixed members. Building them showed these gaps.
+
+| Gap | Counterexample | Rule |
+| --- | --- | --- |
+| A restored map lacks groups | The image predates the first map. "All partners have replied" holds for no partner, and the node then votes with the member that missed a write | No confirmation by partners without a map |
+| The same, for a join | The image predates the join | Both remaining members store the joining node's position before the activation, and every start needs one partner per group |
+| A remaining member returns to the epoch before a change | B is restored, is confirmed by A and C, and decides a write with the leaving C. D has already listed B | After the epoch, and before the last listing, A and B store their positions on each other and on D. D carries them, so A need not reach B |
+| A rebuild of the controllers finds an old witness list | Its witnesses still have reports under it | A list counts only if it was set since the last rebuild |
+| A deposed leader | Its list is old | It checks its majority before it answers an unconfirmed node |
+| Confirming a stopped node in its journal, for `cluster restore` | An image of that journal would confirm itself later | The command writes the runtime position |
+
+## Wrong guesses
+
+- **Reporting after every vote.** A read's vote names the durable end of the log, which grows when the node stores another's position. One read per second on nine nodes
+  caused 80 reports in 20 s, each with a sync. Only votes that change something now cause a report, and a stored position delays no read.
+- **Deleting the 500 ms wait.** It had a second job: a removed node learned of its removal in that time. A start now asks the controllers, and waits for
+  other processes' calls only if no majority replies. That wait confirms nothing.
+- **Two voters have compared each other.** Each can have been compared by the third member, which then stops. If they are also partitioned, both refuse every certificate
+  (seed 2000000341). A client becomes their relay at such a refusal.
+- **The first lists can follow the first map.** A power loss in the seconds between would need the operator, so the leader commits them before the placement.
+  An empty list confirms nothing, so it can be filled for any node.
+
+## What it costs
+
+With three hosts, a reboot while another host is down needs `node confirm`. So does a power loss that also damages one disk, because the lost incarnation never replies.
+
+The witnesses' lists change only while the node runs. If a machine fails within about 2 s of such a change, and a partner is down at its next boot, it also waits.
+
+## Seed 340058282
+
+It was reported as "a removed and restored node lacks a record", possibly an error of the check. Its trace shows the old rule's ordinary failure:
+
+| Time | Event |
+| --- | --- |
+| 0.113 s | An image of node-2 is taken. It then accepts a write that, of the other members, only node-3 holds |
+| 0.353 s | A gateway tells node-2 of its removal, which ends its incarnation |
+| 0.365 s | All machines lose power |
+| 0.436 s | node-2 is restored, which also undoes the end of its incarnation |
+| 0.555 s | node-1, which has no position of node-2, replies. Both may now vote without the write |
+
+The simulator excused such a run if it had noticed the rollback. It compared the recovered log with the position at the node's last stop, and recorded that only for a node
+with an incarnation. So the check was right, and its excuse had a hole. Under R9 node-2 waits: `waits_after_restore_and_removal_without_controllers`.
+
+## The simulator's checks
+
+- A restored node may lack a record that it accepted only if nobody has committed it, or two other nodes hold it. No run ends early any more.
+- Without an injected rollback or damage, no node is retired, and only a rebooted one is unconfirmed.
+- A simulated operator confirms a node after 10 s, but only if an awaited partner is stopped or lost, and the node cannot reach the controllers and two witnesses that count.
+  Any other wait fails the checks of availability or healing.
+
+## File access on the node's thread
+
+The `witness` file has its own thread, also for its read at the start. The check of the store's paths ran on the node's thread after each log frame; it now runs on the blocking pool, beside the
+frame's write. Neither change was timed by itself. One `statvfs` per report remains.
