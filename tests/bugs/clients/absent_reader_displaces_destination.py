@@ -28,7 +28,7 @@ def test_migration():
             cluster.stop_gateway(2)
             reader.kill_process()
             time.sleep(5)
-        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
+        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1", "--from", "gateway-0")
         destination = cluster.start_qemu(1, "quickstart")
         if "--restart" in sys.argv:
             cluster.restart_gateway(2)

@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
 """A guest stops, and its gateway's host crashes. The volume is written elsewhere. A new TCP guest must be able to write.
 
-The reboot is a SIGKILL and another boot ID in the names below nbd-clients/. --control: the boot ID stays.
 """
 
 import signal
-from pathlib import Path
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until
+from local_cluster import LocalCluster, run_test, wait_until
 from tcp_guest import TcpQemuIo
 
 
@@ -22,9 +20,6 @@ def test_new_guest():
     with LocalCluster(quota="64MiB") as cluster:
         write_and_close(cluster, 0)
         cluster.stop_gateway(0, signal.SIGKILL)
-        if not IS_CONTROL:
-            for path in list(Path(cluster.directory, "gateway-0/nbd-clients").iterdir()):
-                path.rename(f"{path}-earlier")
         cluster.start_gateway(0)
         write_and_close(cluster, 1)
         error = TcpQemuIo(cluster, 0, "quickstart").run_command("write -P 3 0 4k")

@@ -4,9 +4,8 @@
 The guest must still read and write. Requires root.
 """
 
-from pathlib import Path
 
-from local_cluster import LocalCluster, enter_network_namespace, run_test, wait_until
+from local_cluster import LocalCluster, enter_network_namespace, run_test
 
 
 def test_guest():
@@ -16,9 +15,6 @@ def test_guest():
         cluster.partition_gateway(0, [f"controller-{index}" for index in range(3)])
         guest = cluster.start_qemu(0, "desktop")
         guest.check_command("read 0 4k")
-        # The gateway clears the second flag of the guest's file in the background.
-        directory = Path(cluster.directory, "gateway-0")
-        wait_until(lambda: any(path.read_text().startswith("10 ") for path in directory.rglob("nbd-clients/*/[0-9]")))
         cluster.run_qblock("volume", "resize", "desktop", "--size", "2M")
         cluster.stop_gateway(0)
         cluster.remove_partitions()

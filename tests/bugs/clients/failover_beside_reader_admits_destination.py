@@ -19,7 +19,7 @@ def test_failover_after_migration():
         source = cluster.start_qemu(0, "v")
         source.check_command("read 0 4k" if "--unwritten" in sys.argv else "write -P 1 0 4k")
         reader = None if IS_CONTROL else cluster.start_qemu(2, "v")
-        cluster.run_qblock("volume", "transfer", "v", "--to", "gateway-1")
+        cluster.run_qblock("volume", "transfer", "v", "--to", "gateway-1", "--from", "gateway-0")
         destination = cluster.start_qemu(1, "v")
         destination.check_command(f"read -P {int('--unwritten' not in sys.argv)} 0 4k")
         cluster.stop_gateway(0, signal.SIGKILL)

@@ -12,13 +12,15 @@ import signal
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+import nbd
+from local_cluster import IS_CONTROL, LocalCluster, run_test, HAS_ID, SHORT_RECONNECT_SECONDS
 from tcp_guest import start_guest
 
 
 def test_failover():
     with LocalCluster() as cluster:
-        guest = start_guest(cluster, 0, "quickstart")
+        cluster.attach_guest(0)
+        guest = start_guest(cluster, 0, "quickstart", SHORT_RECONNECT_SECONDS if HAS_ID else 130)
         guest.check_command("write -P 1 0 4k")
         if not IS_CONTROL and "--late-transfer" not in sys.argv:
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
@@ -32,11 +34,14 @@ def test_failover():
             reader = cluster.open_export(0, "quickstart")
             reader.pread(1, 0)
         if "--tcp-reader" in sys.argv:
-            start_guest(cluster, 0, "quickstart").check_command("read 0 4k")
+            reader = nbd.NBD()
+            reader.connect_uri(f"nbd://{cluster.get_listen_address('gateway-0')}/quickstart")
+            reader.pread(1, 0)
         time.sleep(3)
         if not IS_CONTROL and "--late-transfer" in sys.argv:
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
-        replacement = cluster.open_export(1, "quickstart")
+        cluster.attach_guest(1)
+        replacement = cluster.open_export(1, cluster.get_export_name("quickstart"))
         if replacement.pread(1, 0) != b"\1":
             raise RuntimeError("the guest reconnected before the failover")
         replacement.pwrite(b"\2" * 4096, 0)

@@ -8,17 +8,21 @@ The waiting write must fail, like one that waits in the fenced gateway.
 import signal
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, SHORT_RECONNECT_SECONDS, HAS_ID
 
 
 def test_fence():
     with LocalCluster() as cluster:
         cluster.run_qblock("volume", "create", "shared", "--size", "8M", "--multi-attach")
-        guest = cluster.start_qemu(0, "shared")
+        cluster.attach_guest(0, "shared")
+        guest = cluster.start_qemu(0, "shared", SHORT_RECONNECT_SECONDS)
         guest.check_command("write -P 1 0 4k")
         cluster.gateways[0].send_signal(signal.SIGSTOP if IS_CONTROL else signal.SIGKILL)
         time.sleep(0.5)
         guest.process.stdin.write(b"write -P 0xaa 0 4k\n")
+        if HAS_ID:
+            cluster.run_qblock("volume", "detach", "shared", "--gateway", "gateway-0", "--force")
+        cluster.attach_guest(1, "shared")
         cluster.start_qemu(1, "shared").check_command("write -P 0xbb 0 4k")
         if IS_CONTROL:
             cluster.gateways[0].send_signal(signal.SIGCONT)

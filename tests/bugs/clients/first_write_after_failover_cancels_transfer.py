@@ -13,11 +13,13 @@ from local_cluster import IS_CONTROL, LocalCluster, run_test
 
 def test_migration():
     with LocalCluster(gateway_count=3, quota="64MiB") as cluster:
+        cluster.attach_guest(0)
         old_guest = cluster.start_qemu(0, "quickstart")
         old_guest.check_command("write -P 1 0 4k")
         cluster.stop_gateway(0, signal.SIGKILL)
         old_guest.kill_process()
         time.sleep(6)
+        cluster.attach_guest(2)
         source = cluster.start_qemu(2, "quickstart")
         source.check_command("write -P 1 0 4k" if IS_CONTROL else "read -P 1 0 4k")
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")

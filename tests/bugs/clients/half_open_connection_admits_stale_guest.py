@@ -10,7 +10,7 @@ Default: gateway-0 is cut off for a few seconds, during which a replacement writ
 import subprocess
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
+from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test, SHORT_RECONNECT_SECONDS
 from tcp_guest import TcpQemuIo, use_remote_address
 
 
@@ -28,7 +28,7 @@ def test_half_open_connection():
     with LocalCluster(quota="64MiB") as cluster:
         if "--loopback" not in sys.argv:
             use_remote_address(cluster, 0)
-        stale_guest = TcpQemuIo(cluster, 0, "quickstart")
+        stale_guest = TcpQemuIo(cluster, 0, "quickstart", SHORT_RECONNECT_SECONDS)
         stale_guest.check_command("write -P 1 0 4k")
         if not IS_CONTROL:
             forget_connection(stale_guest)
@@ -42,8 +42,8 @@ def test_half_open_connection():
         guest.process.communicate(b"quit\n")
         if "--delete" not in sys.argv:
             cluster.remove_partitions()
-        # An open fetches the leader's state, so the guest's new connection is later than the takeover.
-        cluster.open_export(0, "quickstart").shutdown()
+            # An open fetches the leader's state, so the guest's new connection is later than the takeover.
+            cluster.open_export(0, "quickstart").shutdown()
         error = stale_guest.run_command("write -P 0xaa 0 4k")
         value = cluster.open_export(1, "quickstart").pread(1, 0)[0]
         return value != 0xBB, f"{value=:#x}, expected 0xbb; the stale guest's write: {error or 'applied'}"

@@ -10,12 +10,13 @@ import signal
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, SHORT_RECONNECT_SECONDS, try_write
 
 
 def test_failover():
     with LocalCluster() as cluster:
-        guest = cluster.start_qemu(0, "quickstart")
+        cluster.attach_guest(0)
+        guest = cluster.start_qemu(0, "quickstart", SHORT_RECONNECT_SECONDS)
         guest.check_command("write -P 1 0 4k")
         cluster.restart_gateway(0)
         time.sleep(5)
@@ -23,7 +24,7 @@ def test_failover():
             cluster.run_qblock("volume", "unlock", "quickstart")
         elif not IS_CONTROL:
             client = cluster.open_export(0, "quickstart")
-            client.pwrite(b"\1" * 4096, 1 << 20)
+            try_write(client, b"\1" * 4096, 1 << 20)
             client.shutdown()
         if "--delete" in sys.argv:
             cluster.run_qblock("volume", "delete", "quickstart", "--yes", "--force")
@@ -31,7 +32,8 @@ def test_failover():
         else:
             cluster.gateways[0].send_signal(signal.SIGSTOP)
             time.sleep(5)
-        replacement = cluster.open_export(1, "quickstart")
+        cluster.attach_guest(1)
+        replacement = cluster.open_export(1, cluster.get_export_name("quickstart"))
         replacement.pwrite(b"\2" * 4096, 0)
         replacement.shutdown()
         cluster.gateways[0].send_signal(signal.SIGCONT)

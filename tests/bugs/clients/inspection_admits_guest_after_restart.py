@@ -6,21 +6,18 @@ Expected (N5, B3): the old guest's read fails.
 """
 
 import subprocess
-from pathlib import Path
 
-from local_cluster import LocalCluster, run_test, wait_until
+from local_cluster import LocalCluster, run_test, SHORT_RECONNECT_SECONDS
 from tcp_guest import TcpQemuIo
 
 
 def test_replacement():
     with LocalCluster(quota="64MiB") as cluster:
-        old_guest = TcpQemuIo(cluster, 0, "quickstart")
+        old_guest = TcpQemuIo(cluster, 0, "quickstart", SHORT_RECONNECT_SECONDS)
         old_guest.check_command("write -P 1 0 4k")
         cluster.restart_gateway(0)
         uri = f"nbd://{cluster.get_listen_address('gateway-0')}/quickstart"
         subprocess.run(["qemu-img", "info", uri], capture_output=True, check=True)
-        directory = Path(cluster.directory, "gateway-0/nbd-clients")
-        wait_until(lambda: sum(path.is_dir() for path in directory.iterdir()) == 1, 90)
         cluster.restart_gateway(0)
         cluster.run_qblock("volume", "delete", "quickstart", "--force", "--yes")
         cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")

@@ -8,16 +8,15 @@ Expected (N5, B3): the old guest gets errors. --control: no inspection.
 import signal
 import subprocess
 import time
-from pathlib import Path
 
-from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test, wait_until
-from tcp_guest import TcpQemuIo
+from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
+from tcp_guest import TcpQemuIo, wait_for_disconnection
 
 
 def test_replacement():
     with LocalCluster(quota="64MiB") as cluster:
         address = cluster.get_listen_address("gateway-0")
-        old_guest = TcpQemuIo(cluster, 0, "quickstart")
+        old_guest = TcpQemuIo(cluster, 0, "quickstart", 30)
         old_guest.check_command("write -P 1 0 4k")
         rules = (
             "table inet partition {\n chain clients {\n type filter hook input priority 0;\n"
@@ -25,8 +24,7 @@ def test_replacement():
         )
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         old_guest.process.stdin.write(b"read -v 0 16\n")
-        log_path = Path(cluster.directory, "gateway-0/log")
-        wait_until(lambda: "NBD connection ended with an error" in log_path.read_text(), 90)
+        wait_for_disconnection(cluster, 0)
         old_guest.process.send_signal(signal.SIGSTOP)
         time.sleep(0.5)
         cluster.remove_partitions()

@@ -18,6 +18,7 @@ def start_client(cluster, index):
 
 def test_migration():
     with LocalCluster(quota="64MiB") as cluster:
+        cluster.attach_guest(0)
         source = start_client(cluster, 0)
         source.check_command("write -P 1 0 4k")
         cluster.restart_gateway(0)

@@ -8,28 +8,15 @@ Expected (V12): the migrated guest's write succeeds. --control: it starts before
 
 import signal
 import sys
-import time
-from pathlib import Path
 
 from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until
 
 CONTROLLER_NAMES = [f"controller-{index}" for index in range(3)]
-MAX_REVISION = str(2**64 - 1)
-
-
-def wait_for_open_revisions(cluster):
-    """Waits until no client file has MAX_REVISION. After the timeout, the migration shows the effect of one."""
-    deadline = time.monotonic() + 30
-    while time.monotonic() < deadline:
-        paths = list(Path(cluster.directory).glob("**/nbd-clients/*/[0-9]*"))
-        assert paths, f"directory={cluster.directory} has no client file"
-        if not any(MAX_REVISION in path.read_text().split(" ") for path in paths):
-            return
-        time.sleep(0.1)
 
 
 def test_migration():
     with LocalCluster(quota="64MiB") as cluster:
+        cluster.attach_guest(0)
         source = cluster.start_qemu(0, "quickstart") if IS_CONTROL else None
         for name in CONTROLLER_NAMES:
             cluster.send_signal(name, signal.SIGTERM)
@@ -39,7 +26,6 @@ def test_migration():
         for name in CONTROLLER_NAMES:
             wait_until(lambda: cluster.run_qblock("cluster", "start-process", name, check=False).returncode == 0)
         source.check_command("write -P 1 0 4k")
-        wait_for_open_revisions(cluster)
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         destination = cluster.start_qemu(1, "quickstart")
         cluster.restart_gateway(0)

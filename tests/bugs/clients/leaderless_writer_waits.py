@@ -16,9 +16,10 @@ TIMEOUT_SECONDS = 8
 
 def test_write():
     with LocalCluster(quota="64MiB") as cluster:
+        cluster.attach_guest(0)
         cluster.start_qemu(0, "quickstart").check_command("write -P 1 0 4k")
         if not IS_CONTROL:
-            cluster.start_qemu(1, "quickstart").check_command("read -P 1 0 4k")
+            cluster.start_bare_qemu(1, "quickstart").check_command("read -P 1 0 4k")
         guest = cluster.start_qemu(0, "quickstart")
         for name in CONTROLLER_NAMES:
             cluster.send_signal(name, signal.SIGSTOP)

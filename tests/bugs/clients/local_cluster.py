@@ -19,6 +19,10 @@ KIB, MIB = 1 << 10, 1 << 20
 BLOCK_BYTES = 64 * KIB
 FIRST_GATEWAY_GID = 61000
 IS_CONTROL = "--control" in sys.argv
+# With --id, attach_guest issues an attachment ID. Without it, every client uses the bare name.
+HAS_ID = "--id" in sys.argv
+# For a guest whose reconnection must be refused in the handshake. QEMU repeats it for this long.
+SHORT_RECONNECT_SECONDS = 8
 
 
 def enter_network_namespace():
@@ -62,7 +66,7 @@ class LocalCluster:
 
     def __init__(self, gateway_count=2, node_count=3, quota="256MiB"):
         self.directory = tempfile.mkdtemp(prefix="qblock-")
-        self.gateways, self.clients = {}, []
+        self.gateways, self.clients, self.export_names = {}, [], {}
         try:
             self.run_qblock(
                 "cluster",
@@ -110,6 +114,12 @@ class LocalCluster:
     def describe_volume(self, name):
         info = self.get_volume_info(name)
         return " ".join(f"{key}={info.get(key)}" for key in ("holder", "open_on", "locked_gateways", "attach_epoch"))
+
+    def rebuild_groups_on_new_nodes(self, volume):
+        for _ in range(2):
+            self.run_qblock("cluster", "add-node")
+        wait_until(lambda: self.run_qblock("group", "rebuild", "--yes", "--force", check=False).returncode == 0, 90)
+        self.run_qblock("loss", "accept", volume, "--yes")
 
     def get_process_id(self, name):
         with open(f"{self.directory}/{name}/pid") as file:
@@ -204,8 +214,21 @@ class LocalCluster:
         handle.connect_uri(self.get_uri(index, export))
         return handle
 
-    def start_qemu(self, index, export):
-        qemu = QemuIo(self.get_socket_path(index), export)
+    def attach_guest(self, index, volume="quickstart"):
+        """With --id, revokes any earlier ID, and has the guests that start from now on use a new one."""
+        if HAS_ID:
+            command = ["volume", "attach", volume, "--gateway", f"gateway-{index}", "--force", "--json"]
+            self.export_names[volume] = json.loads(self.run_qblock(*command).stdout)["export_name"]
+
+    def get_export_name(self, volume):
+        return self.export_names.get(volume, volume)
+
+    def start_qemu(self, index, export, reconnect_seconds=130):
+        """Starts a guest, which uses the latest ID of export if there is one."""
+        return self.start_bare_qemu(index, self.get_export_name(export), reconnect_seconds)
+
+    def start_bare_qemu(self, index, export, reconnect_seconds=130):
+        qemu = QemuIo(self.get_socket_path(index), export, reconnect_seconds)
         self.clients.append(qemu.process)
         return qemu
 

@@ -13,6 +13,7 @@ from local_cluster import IS_CONTROL, LocalCluster, run_test
 
 def test_migration():
     with LocalCluster() as cluster:
+        cluster.attach_guest(0)
         source = cluster.start_qemu(0, "quickstart")
         source.check_command("write -P 1 0 64k")
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")

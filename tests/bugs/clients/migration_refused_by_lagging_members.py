@@ -14,6 +14,7 @@ NODES = [f"node-{index}" for index in range(3)]
 
 def test_migration():
     with LocalCluster(quota="64MiB") as cluster:
+        cluster.attach_guest(0)
         source = cluster.start_qemu(0, "quickstart")
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         destination = cluster.start_qemu(1, "quickstart")
@@ -30,7 +31,6 @@ def test_migration():
         select.select([destination.process.stdout], [], [], 3)
         for name in NODES:
             cluster.run_qblock("cluster", "start-process", name)
-        wait_until(lambda: "gateway-0" not in cluster.get_volume_info("quickstart")["open_on"], 90)
         cluster.remove_partitions()
         output = destination.read_output(90).splitlines()[0]
         error = destination.run_command("write -P 2 0 4k")

@@ -13,9 +13,11 @@ from local_cluster import IS_CONTROL, LocalCluster, run_test
 
 def test_guest():
     with LocalCluster() as cluster:
+        cluster.attach_guest(0)
         stale_guest = cluster.start_qemu(0, "quickstart")
         stale_guest.check_command("write -P 1 0 64k")
         cluster.gateways[0].send_signal(signal.SIGSTOP)
+        cluster.attach_guest(1)
         guest = cluster.start_qemu(1, "quickstart")
         guest.check_command("write -P 0xbb 0 64k")
         cluster.gateways[0].send_signal(signal.SIGCONT)
@@ -23,6 +25,7 @@ def test_guest():
         if IS_CONTROL:
             stale_guest.kill_process()
         time.sleep(2)
+        cluster.attach_guest(0)
         guest = cluster.start_qemu(0, "quickstart")
         stale_guest.kill_process()
         guest.check_command("write -P 0xcc 0 64k")

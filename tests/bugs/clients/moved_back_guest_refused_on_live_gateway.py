@@ -12,9 +12,11 @@ from local_cluster import IS_CONTROL, LocalCluster, run_test
 
 def test_restart():
     with LocalCluster() as cluster:
+        cluster.attach_guest(0)
         stale_guest = cluster.start_qemu(0, "quickstart")
         stale_guest.check_command("write -P 1 0 64k")
         cluster.gateways[0].send_signal(signal.SIGSTOP)
+        cluster.attach_guest(1)
         source = cluster.start_qemu(1, "quickstart")
         source.check_command("write -P 2 0 64k")
         cluster.gateways[0].send_signal(signal.SIGCONT)

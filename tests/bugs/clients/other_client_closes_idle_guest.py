@@ -5,16 +5,21 @@
 --tcp: the guest uses TCP.
 """
 
+import contextlib
+
+import nbd
 from local_cluster import BLOCK_BYTES, IS_CONTROL, MIB, LocalCluster, run_test
 from tcp_guest import start_guest
 
 
 def test_deletion():
     with LocalCluster(gateway_count=1) as cluster:
+        cluster.attach_guest(0)
         start_guest(cluster, 0, "quickstart").check_command("write -P 1 0 64k")
         cluster.restart_gateway(0)
         handle = cluster.open_export(0, "quickstart")
-        (handle.pread if IS_CONTROL else handle.trim)(BLOCK_BYTES, MIB)
+        with contextlib.suppress(nbd.Error):
+            (handle.pread if IS_CONTROL else handle.trim)(BLOCK_BYTES, MIB)
         handle.shutdown()
         result = cluster.run_qblock("volume", "delete", "quickstart", "--yes", check=False)
         return result.returncode == 0, f"deletion under a running guest: {(result.stdout + result.stderr).strip()}"

@@ -7,12 +7,13 @@ Expected (V12): the guest can write after its return. --control: no restart.
 
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, SHORT_RECONNECT_SECONDS
 
 
 def test_migration():
     with LocalCluster(quota="64MiB") as cluster:
-        daemon = cluster.start_qemu(0, "quickstart")
+        cluster.attach_guest(0)
+        daemon = cluster.start_qemu(0, "quickstart", SHORT_RECONNECT_SECONDS)
         daemon.check_command("write -P 1 0 4k")
         if not IS_CONTROL:
             cluster.restart_gateway(0)
@@ -23,7 +24,8 @@ def test_migration():
         time.sleep(2)
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
         daemon.check_command(
-            f"open driver=nbd,server.type=unix,server.path={cluster.get_socket_path(0)},export=quickstart"
+            f"open driver=nbd,server.type=unix,server.path={cluster.get_socket_path(0)},"
+            f"export={cluster.get_export_name('quickstart')}"
         )
         guest.process.communicate(b"quit\n")
         daemon.check_command("read -P 2 0 4k")

@@ -28,6 +28,7 @@ def test_restart():
     with LocalCluster(quota="64MiB") as cluster:
         restart_gateway(cluster)
         cluster.start_qemu(1, "quickstart").check_command("read 0 4k")
+        cluster.attach_guest(0)
         source = cluster.start_qemu(0, "quickstart")
         source.check_command("write -P 1 0 4k")
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")

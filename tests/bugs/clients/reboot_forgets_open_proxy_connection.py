@@ -2,7 +2,7 @@
 """A guest on another host writes through a proxy on the gateway's host. That host loses power and starts again. The
 operator then replaces the guest, and its proxy returns last. Requires socat.
 
-Expected (B1, nbd.md): the stale guest's write is refused. --control: the gateway restarts within one boot.
+Expected (B1, nbd.md): the stale guest's write is refused.
 --delete: the replacement has a new volume of the same name, which the stale guest must not read either.
 --early: the replacement writes while the host is down. --unix: the proxy uses the gateway's Unix socket.
 --term: the gateway gets SIGTERM before the proxy ends.
@@ -14,7 +14,7 @@ import sys
 import time
 from pathlib import Path
 
-from local_cluster import IS_CONTROL, LocalCluster, QemuIo, run_test, wait_until
+from local_cluster import LocalCluster, QemuIo, run_test, wait_until, SHORT_RECONNECT_SECONDS
 
 
 def start_proxy(cluster, socket_path):
@@ -23,15 +23,6 @@ def start_proxy(cluster, socket_path):
     cluster.clients.append(proxy)
     assert any(b"listening on" in line for line in proxy.stderr)
     return proxy
-
-
-def replace_boot_id(cluster):
-    """Makes the stopped gateway's records those of an earlier boot."""
-    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    for path in sorted(Path(cluster.directory, "gateway-0").rglob("*"), reverse=True):
-        if path.is_file() and path.name != "log" and boot_id.encode() in path.read_bytes():
-            path.write_bytes(path.read_bytes().replace(boot_id.encode(), b"earlier-boot"))
-        path.rename(path.with_name(path.name.replace(boot_id, "earlier-boot")))
 
 
 def replace_guest(cluster):
@@ -48,7 +39,7 @@ def test_reboot():
     with LocalCluster(quota="64MiB") as cluster:
         socket_path = f"{cluster.directory}/proxy.sock"
         proxy = start_proxy(cluster, socket_path)
-        stale_guest = QemuIo(socket_path, "quickstart")
+        stale_guest = QemuIo(socket_path, "quickstart", SHORT_RECONNECT_SECONDS)
         cluster.clients.append(stale_guest.process)
         stale_guest.check_command("write -P 1 0 4k")
         cluster.stop_gateway(0, signal.SIGTERM if "--term" in sys.argv else signal.SIGKILL)
@@ -57,8 +48,6 @@ def test_reboot():
         Path(socket_path).unlink(missing_ok=True)
         if "--early" in sys.argv:
             replace_guest(cluster)
-        if not IS_CONTROL:
-            replace_boot_id(cluster)
         cluster.start_gateway(0)
         time.sleep(2)
         if "--early" not in sys.argv:

@@ -16,6 +16,7 @@ CONTROLLER_NAMES = [f"controller-{index}" for index in range(3)]
 
 def test_migration():
     with LocalCluster(quota="64MiB") as cluster:
+        cluster.attach_guest(0)
         source = cluster.start_qemu(0, "quickstart")
         source.check_command("write -P 1 0 4k")
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
@@ -31,7 +32,7 @@ def test_migration():
             wait_until(lambda: cluster.run_qblock("controller", "rebuild", "--yes", check=False).returncode == 0, 60)
         time.sleep(6)
         source.check_command("write -P 2 0 4k")
-        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
+        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1", "--from", "gateway-0")
         source.process.communicate(b"quit\n")
         error = guest.run_command("write -P 3 0 4k")
         time.sleep(5)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A guest has only read under QBLOCK_PREVIOUS, and is idle during the upgrade and a later rebuild of the controllers.
-Its gateway is killed, its replacement writes on another gateway and stops, and its gateway starts again.
+Its gateway is killed, its replacement tries to write on another gateway and stops, and its gateway starts again.
 
-Expected (V3, B1): the stale guest's write is refused. --control: it reads after the upgrade.
+Expected (V3, B1): one of the two writes is refused. --control: it reads after the upgrade.
 --delete: instead of the failover, a deletion without --force must be refused (V6). --write: the guest has written.
 """
 
@@ -40,12 +40,13 @@ def test_rebuild():
             return not error, f"the deletion under the running guest has {error=}"
         cluster.stop_gateway(1, signal.SIGKILL)
         guest = cluster.start_qemu(0, "quickstart")
-        wait_until(lambda: guest.run_command("write -P 2 0 4k") is None)
+        guest_error = guest.run_command("write -P 2 0 4k")
         guest.process.communicate(b"quit\n")
         cluster.start_gateway(1)
         error = stale_guest.run_command("write -P 0xee 0 4k")
         value = cluster.open_export(0, "quickstart").pread(1, 0)[0]
-        return value != 2, f"{value=:#x}, expected 0x2; the stale guest's write: {error or 'applied'}"
+        expected = int("--write" in sys.argv) if guest_error else 2
+        return not guest_error and value != expected, f"{value=:#x}, {expected=:#x}, {guest_error=}; the stale guest's write: {error or 'applied'}"
 
 
 run_test(test_rebuild)

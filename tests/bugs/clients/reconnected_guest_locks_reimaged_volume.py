@@ -16,6 +16,7 @@ from tcp_guest import TcpQemuIo
 def test_reimage():
     with LocalCluster(quota="64MiB") as cluster:
         address = cluster.get_listen_address("gateway-0")
+        cluster.attach_guest(0)
         old_guest = TcpQemuIo(cluster, 0, "quickstart")
         old_guest.check_command("write -P 1 0 4k")
         if not IS_CONTROL:
@@ -36,6 +37,7 @@ def test_reimage():
         if is_forced:
             cluster.run_qblock("volume", "delete", "quickstart", "--yes", "--force")
         cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")
+        cluster.attach_guest(0)
         guest = TcpQemuIo(cluster, 0, "quickstart")
         errors = [guest.run_command("read -P 0 0 4k"), guest.run_command("write -P 4 0 4k")]
         return any(errors), f"the new guest's {errors=}; deletion: {is_forced=}"

@@ -22,6 +22,7 @@ def list_sockets(process):
 
 def test_restart():
     with LocalCluster(quota="64MiB") as cluster:
+        cluster.attach_guest(0)
         guest = cluster.start_qemu(0, "quickstart")
         guest.check_command("write -P 1 0 4k")
         sockets = list_sockets(guest.process)
@@ -30,7 +31,7 @@ def test_restart():
         wait_until(lambda: sockets - list_sockets(guest.process))
         guest.process.send_signal(signal.SIGSTOP)
         cluster.start_gateway(0)
-        error = cluster.start_qemu(1, "quickstart").run_command("write -P 0xee 0 4k")
+        error = cluster.start_bare_qemu(1, "quickstart").run_command("write -P 0xee 0 4k")
         return error is None, f"the second guest's write: {error or 'applied'}"
 
 

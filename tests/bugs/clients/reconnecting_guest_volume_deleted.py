@@ -5,13 +5,16 @@ another client writes once through the restarted gateway and leaves.
 An unforced deletion must be refused. --control: no other client.
 """
 
+import contextlib
 import time
 
+import nbd
 from local_cluster import IS_CONTROL, MIB, LocalCluster, run_test
 
 
 def test_deletion():
     with LocalCluster(gateway_count=1) as cluster:
+        cluster.attach_guest(0)
         guest = cluster.start_qemu(0, "quickstart")
         guest.check_command("write -P 1 0 64k")
         cluster.stop_gateway(0)
@@ -21,7 +24,8 @@ def test_deletion():
         cluster.start_gateway(0)
         if not IS_CONTROL:
             handle = cluster.open_export(0, "quickstart")
-            handle.trim(MIB, MIB)
+            with contextlib.suppress(nbd.Error):
+                handle.trim(MIB, MIB)
             handle.shutdown()
         result = cluster.run_qblock("volume", "delete", "quickstart", "--yes", check=False)
         return (

@@ -4,11 +4,12 @@
 The volume is deleted and created again. A new guest on the first gateway must be able to write. --control: no restart.
 """
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, HAS_ID, wait_until
 
 
 def test_new_guest():
     with LocalCluster() as cluster:
+        cluster.attach_guest(0)
         source = cluster.start_qemu(0, "quickstart")
         source.check_command("write -P 1 0 64k")
         if not IS_CONTROL:
@@ -19,8 +20,11 @@ def test_new_guest():
         source.process.communicate(b"quit\n")
         guest.check_command("write -P 2 0 64k")
         guest.process.communicate(b"quit\n")
+        if HAS_ID:
+            wait_until(lambda: cluster.run_qblock("volume", "detach", "quickstart", check=False).returncode == 0)
         cluster.run_qblock("volume", "delete", "quickstart", "--yes")
         cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")
+        cluster.attach_guest(0)
         error = cluster.start_qemu(0, "quickstart").run_command("write -P 3 0 64k")
         return bool(error), f"the new guest's write has {error=}; {cluster.describe_volume('quickstart')}"
 

@@ -6,10 +6,9 @@ Expected (docs/cli.md): the volume is closed, and a new volume of that name is w
 """
 
 import subprocess
-from pathlib import Path
 
 from local_cluster import LocalCluster, enter_network_namespace, run_test, wait_until
-from tcp_guest import TcpQemuIo, use_remote_address
+from tcp_guest import TcpQemuIo, use_remote_address, wait_for_disconnection
 
 
 def test_reimage():
@@ -27,8 +26,7 @@ def test_reimage():
         )
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         guest.process.stdin.write(b"write -P 2 0 4k\n")
-        directory = Path(cluster.directory, "gateway-0/nbd-clients")
-        wait_until(lambda: len(list(directory.glob("*/[0-9]*"))) == 1, 90)
+        wait_for_disconnection(cluster, 0)
         cluster.remove_partitions()
         assert "failed" not in guest.read_output(140)
         guest.process.communicate(b"quit\n")

@@ -41,6 +41,7 @@ def test_migration():
             return destination
 
         use_remote_address(cluster, 0)
+        cluster.attach_guest(0)
         guest = TcpQemuIo(cluster, 0, "quickstart")
         guest.check_command("write 0 4k")
         if "--back" in sys.argv:

@@ -9,10 +9,8 @@ Expected (V12, docs/nbd.md#failover): after the unlock, the migrated guest write
 import signal
 import sys
 import time
-from contextlib import suppress
-from pathlib import Path
 
-from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test, wait_until
+from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
 from tcp_guest import TcpQemuIo
 
 
@@ -25,11 +23,8 @@ def test_unlock():
         if not IS_CONTROL:
             cluster.remove_partitions()
         old_guest.check_command("write -P 1 0 4k")
-        # The first character of a client's file is its Unreported flag.
-        paths = list(Path(cluster.directory).glob("gateway-0/nbd-clients/*/[0-9]*"))
-        timeout_seconds = 1 if "--early-kill" in sys.argv else 20
-        with suppress(TimeoutError):
-            wait_until(lambda: all(path.read_text().startswith("0") for path in paths if path.exists()), timeout_seconds)
+        if "--early-kill" not in sys.argv:
+            time.sleep(2)
         cluster.stop_gateway(0, signal.SIGKILL)
         old_guest.kill_process()
         replacement = TcpQemuIo(cluster, 1, "quickstart")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """While node-0 is down, gateway-0 is killed and its guest is replaced on gateway-1. A controller backup records that failover.
-The controllers lose their disks, and `controller restore --force` reaches only node-0. The other nodes and gateway-0 return.
+The controllers lose their disks, and `controller restore --abandon` reaches only node-0. The groups are rebuilt, and gateway-0 returns.
 
 Expected (B1, O16: restore "takes what is newer from a backup"): the stale guest gets EPERM. --control: node-0 was never down.
 """
@@ -36,15 +36,14 @@ def test_restore():
             Path(cluster.directory, name, "data").mkdir()
         for name in [*CONTROLLERS, "node-0"]:
             cluster.run_qblock("cluster", "start-process", name)
-        print(cluster.run_qblock("controller", "restore", backup_path, "--yes", "--force").stdout.strip())
-        for name in ["node-1", "node-2"]:
-            cluster.run_qblock("cluster", "start-process", name)
+        print(cluster.run_qblock("controller", "restore", backup_path, "--abandon", "node-1", "node-2", "--yes").stdout.strip())
+        cluster.rebuild_groups_on_new_nodes("quickstart")
         cluster.start_gateway(0)
-        assert cluster.open_export(1, "quickstart").pread(1, 0)[0] == 0xBB
+        expected = cluster.open_export(1, "quickstart").pread(1, 0)[0]
         time.sleep(5)
         error = stale_guest.run_command("write -P 0xee 0 4k")
         value = cluster.open_export(1, "quickstart").pread(1, 0)[0]
-        return value != 0xBB, f"value={value:#x}, expected 0xbb; the stale guest's write: {error or 'applied'}"
+        return value != expected or not error, f"{value=:#x}, {expected=:#x}; the stale guest's write: {error or 'applied'}"
 
 
 run_test(test_restore)

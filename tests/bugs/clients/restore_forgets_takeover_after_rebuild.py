@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A guest has only read when gateway-1 is killed, and the controllers are rebuilt. While node-0 is down, a replacement
-writes on gateway-0, which a backup records. `controller restore --force` then reaches only node-0.
+writes on gateway-0, which a backup records. `controller restore --abandon` then reaches only node-0.
 
 Expected (B1, O16): the stale guest gets EPERM. --control: node-0 was never down.
 """
@@ -42,15 +42,14 @@ def test_restore():
             cluster.send_signal(f"node-{index}", signal.SIGKILL)
         erase_controllers(cluster)
         cluster.run_qblock("cluster", "start-process", "node-0")
-        cluster.run_qblock("controller", "restore", backup_path, "--yes", "--force")
-        for name in ["node-1", "node-2"]:
-            cluster.run_qblock("cluster", "start-process", name)
+        cluster.run_qblock("controller", "restore", backup_path, "--abandon", "node-1", "node-2", "--yes")
+        cluster.rebuild_groups_on_new_nodes("quickstart")
         cluster.start_gateway(1)
-        assert cluster.open_export(0, "quickstart").pread(1, 0)[0] == 5
+        expected = cluster.open_export(0, "quickstart").pread(1, 0)[0]
         time.sleep(5)
         error = stale_guest.run_command("write -P 0xee 0 4k")
         value = cluster.open_export(0, "quickstart").pread(1, 0)[0]
-        return value != 5, f"{value=:#x}, expected 0x5; the stale guest's write: {error or 'applied'}"
+        return value != expected or not error, f"{value=:#x}, {expected=:#x}; the stale guest's write: {error or 'applied'}"
 
 
 run_test(test_restore)

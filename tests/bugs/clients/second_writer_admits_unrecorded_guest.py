@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
 """A guest has only read when gateway-1 is killed. The controllers are rebuilt, and a replacement writes on gateway-0.
-gateway-1 returns and refuses the stale guest. A new guest on gateway-1 then writes and stops, and gateway-1 restarts.
+gateway-1 returns and refuses the stale guest. A new guest on gateway-1 is refused too and stops, one on gateway-0 writes, and gateway-1 restarts.
 
-Expected (B1, docs/nbd.md#failover): the stale guest is still refused. --control: the later guest also uses gateway-0.
+Expected (B1, docs/nbd.md#failover): the stale guest is still refused.
 """
 
 import shutil
 import signal
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until
+from local_cluster import LocalCluster, run_test, wait_until
 
 CONTROLLER_NAMES = [f"controller-{index}" for index in range(3)]
 
@@ -35,7 +35,10 @@ def test_failover():
         write_pattern(cluster, 0, 4)
         cluster.start_gateway(1)
         assert stale_guest.run_command("write -P 0xee 0 4k"), "the stale guest's first write was applied"
-        write_pattern(cluster, 0 if IS_CONTROL else 1, 5)
+        later_guest = cluster.start_qemu(1, "quickstart")
+        assert later_guest.run_command("write -P 6 0 4k"), "the displaced gateway has written"
+        later_guest.process.communicate(b"quit\n")
+        write_pattern(cluster, 0, 5)
         cluster.restart_gateway(1)
         error = stale_guest.run_command("write -P 0xee 0 4k")
         value = cluster.open_export(0, "quickstart").pread(1, 0)[0]

@@ -9,7 +9,7 @@ created again instead. --control: the gateway does not restart.
 import subprocess
 import sys
 
-from local_cluster import BLOCK_BYTES, IS_CONTROL, LocalCluster, QemuIo, run_test
+from local_cluster import SHORT_RECONNECT_SECONDS, BLOCK_BYTES, IS_CONTROL, LocalCluster, QemuIo, run_test
 
 
 class ReadOnlyQemuIo(QemuIo):
@@ -19,7 +19,7 @@ class ReadOnlyQemuIo(QemuIo):
             host, port = cluster.get_listen_address("gateway-0").split(":")
             options = f"driver=nbd,server.type=inet,server.host={host},server.port={port},export={export}"
         self.process = subprocess.Popen(
-            ["qemu-io", "-r", "--image-opts", f"{options},reconnect-delay=130"],
+            ["qemu-io", "-r", "--image-opts", f"{options},reconnect-delay={SHORT_RECONNECT_SECONDS}"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,

@@ -4,12 +4,12 @@
 The guest's read must fail instead of returning the new volume's data. --control: no restart.
 """
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, SHORT_RECONNECT_SECONDS
 
 
 def test_read():
     with LocalCluster() as cluster:
-        guest = cluster.start_qemu(0, "quickstart")
+        guest = cluster.start_qemu(0, "quickstart", SHORT_RECONNECT_SECONDS)
         guest.check_command("write -P 1 0 4k")
         cluster.run_qblock("volume", "delete", "quickstart", "--yes", "--force")
         cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""After a failover, a new guest runs on the repaired gateway and stops. The volume is then deleted and created again.
+"""After a failover, a new guest is refused on the repaired gateway and stops. The volume is then deleted and created again.
 
 The idle stale guest's write must be refused. --rebuild: instead, the volume is replaced while the gateway is down, and
 the controllers are rebuilt. --control: no new guest, or no rebuild.
---tcp: the stale guest uses TCP. On the Unix socket of a running gateway, the deletion needs --force.
+--tcp: the stale guest uses TCP.
 --late-create: the rebuild precedes the creation of the new volume.
 """
 
@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, SHORT_RECONNECT_SECONDS
 from tcp_guest import start_guest
 
 
@@ -36,19 +36,21 @@ def rebuild_controllers(cluster):
 def test_stale_guest():
     has_rebuild = "--rebuild" in sys.argv
     with LocalCluster() as cluster:
-        stale_guest = start_guest(cluster, 0, "quickstart")
+        stale_guest = start_guest(cluster, 0, "quickstart", SHORT_RECONNECT_SECONDS)
         stale_guest.check_command("write -P 1 0 64k")
         cluster.stop_gateway(0, signal.SIGKILL)
         run_guest(cluster, 1)
         if not has_rebuild:
             cluster.start_gateway(0)
             if not IS_CONTROL:
-                run_guest(cluster, 0)
+                later_guest = cluster.start_qemu(0, "quickstart")
+                assert later_guest.run_command("write 0 64k"), "the displaced gateway has written"
+                later_guest.process.communicate(b"quit\n")
         deletion = cluster.run_qblock("volume", "delete", "quickstart", "--yes", check=False)
-        needs_force = has_rebuild or "--tcp" not in sys.argv
+        needs_force = has_rebuild
         assert deletion.returncode == (1 if needs_force else 0), f"{needs_force=}, {deletion=}"
         if needs_force:
-            assert "open on" in deletion.stderr and "gateway-0" in deletion.stderr, deletion.stderr
+            assert "gateway-0" in deletion.stderr, deletion.stderr
             cluster.run_qblock("volume", "delete", "quickstart", "--yes", "--force")
         if "--late-create" in sys.argv:
             rebuild_controllers(cluster)

@@ -7,15 +7,17 @@ docs/recover.md says that the old guest cannot write. --control: the replacement
 import signal
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, SHORT_RECONNECT_SECONDS
 
 
 def test_failover():
     with LocalCluster() as cluster:
-        stale_guest = cluster.start_qemu(0, "quickstart")
+        cluster.attach_guest(0)
+        stale_guest = cluster.start_qemu(0, "quickstart", SHORT_RECONNECT_SECONDS)
         stale_guest.check_command("write -P 1 0 64k")
         cluster.gateways[0].send_signal(signal.SIGSTOP)
         time.sleep(6)
+        cluster.attach_guest(1)
         guest = cluster.start_qemu(1, "quickstart")
         guest.check_command("write -P 1 0 64k" if IS_CONTROL else "read -P 1 0 64k")
         cluster.gateways[0].send_signal(signal.SIGCONT)

@@ -5,6 +5,7 @@ Its reads must keep failing, or else its copy is truncated. --control: no restar
 """
 
 import signal
+import threading
 
 from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
 
@@ -17,10 +18,13 @@ def test_copy():
         # The reply to the running poll can still deliver the first size.
         for size in ("2M", "4M"):
             cluster.run_qblock("volume", "resize", "desktop", "--size", size)
+        # The handshake waits for the end of the partition, unless the gateway answers from its cache.
+        partition_timer = threading.Timer(6, cluster.remove_partitions)
+        partition_timer.start()
         client = cluster.start_qemu(1, "desktop")
         client.process.stdin.write(b"length\n")
         size_mib = int(client.read_output(30).split()[0])
-        cluster.remove_partitions()
+        partition_timer.join()
         if not IS_CONTROL:
             cluster.restart_gateway(1, signal.SIGKILL)
         errors = [client.run_command(f"read 0 {size_mib}M") for _ in range(2)]

@@ -7,6 +7,7 @@ The job must fail or be complete. --control: QEMU connects after the partition. 
 
 import json
 import subprocess
+import threading
 import time
 
 from local_cluster import IS_CONTROL, MIB, LocalCluster, enter_network_namespace, run_test, wait_until
@@ -41,9 +42,13 @@ def test_backup():
 
         run_qmp("qmp_capabilities")
         server = {"type": "unix", "path": cluster.get_socket_path(1)}
+        # The handshake waits for the end of the partition, unless the gateway answers from its cache.
+        partition_timer = threading.Timer(6, cluster.remove_partitions)
+        if not IS_CONTROL:
+            partition_timer.start()
         run_qmp("blockdev-add", {"driver": "nbd", "node-name": "disk", "server": server, "export": "desktop"})
         if not IS_CONTROL:
-            cluster.remove_partitions()
+            partition_timer.join()
             time.sleep(8)
         size_bytes, path = (
             run_qmp("query-named-block-nodes")[0]["image"]["virtual-size"],

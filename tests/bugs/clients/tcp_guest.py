@@ -6,17 +6,18 @@ import socket
 import subprocess
 import sys
 
-from local_cluster import QemuIo
+from local_cluster import QemuIo, wait_until
 
 REMOTE_ADDRESS = "192.0.2.1"
 
 
 class TcpQemuIo(QemuIo):
-    def __init__(self, cluster, index, export):
+    def __init__(self, cluster, index, export, reconnect_seconds=130):
+        export = cluster.get_export_name(export)
         host, port = cluster.get_listen_address(f"gateway-{index}").split(":")
         options = (
             f"driver=nbd,server.type=inet,server.host={host},server.port={port},export={export},"
-            "discard=unmap,reconnect-delay=130"
+            f"discard=unmap,reconnect-delay={reconnect_seconds}"
         )
         self.process = subprocess.Popen(
             ["qemu-io", "--image-opts", options],
@@ -29,8 +30,16 @@ class TcpQemuIo(QemuIo):
         self.read_output(30)
 
 
-def start_guest(cluster, index, export):
-    return TcpQemuIo(cluster, index, export) if "--tcp" in sys.argv else cluster.start_qemu(index, export)
+def start_guest(cluster, index, export, reconnect_seconds=130):
+    if "--tcp" in sys.argv:
+        return TcpQemuIo(cluster, index, export, reconnect_seconds)
+    return cluster.start_qemu(index, export, reconnect_seconds)
+
+
+def wait_for_disconnection(cluster, index):
+    """Waits until the gateway's NBD listener has no established TCP connection."""
+    command = ["ss", "-Htn", "state", "established", "src", cluster.get_listen_address(f"gateway-{index}")]
+    wait_until(lambda: not subprocess.check_output(command), 90)
 
 
 def use_remote_address(cluster, index):

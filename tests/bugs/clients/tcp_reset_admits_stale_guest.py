@@ -6,10 +6,9 @@ The old guest's resent write must be refused. --remote: its address is not a loo
 
 import subprocess
 import sys
-from pathlib import Path
 
 from local_cluster import LocalCluster, enter_network_namespace, run_test, wait_until
-from tcp_guest import TcpQemuIo, use_remote_address
+from tcp_guest import TcpQemuIo, use_remote_address, wait_for_disconnection
 
 
 def test_reset():
@@ -25,8 +24,7 @@ def test_reset():
         )
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         stale_guest.process.stdin.write(b"write -P 0xaa 0 4k\n")
-        log_path = Path(cluster.directory, "gateway-0/log")
-        wait_until(lambda: "NBD connection ended with an error" in log_path.read_text(), 90)
+        wait_for_disconnection(cluster, 0)
         guest = cluster.start_qemu(1, "quickstart")
         # gateway-0 holds the volume until the controllers have its report.
         wait_until(lambda: guest.run_command("write -P 0xbb 0 4k") is None, 90)

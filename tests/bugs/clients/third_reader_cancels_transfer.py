@@ -15,13 +15,14 @@ def test_migration_beside_reader():
         cluster.run_qblock("volume", "create", "v", "--size", "1M")
         if not IS_CONTROL:
             cluster.start_qemu(2, "v").check_command("read 0 4k")
+        cluster.attach_guest(0, "v")
         source = cluster.start_qemu(0, "v")
-        cluster.run_qblock("volume", "transfer", "v", "--to", "gateway-1")
+        cluster.run_qblock("volume", "transfer", "v", "--to", "gateway-1", "--from", "gateway-0")
         destination = cluster.start_qemu(1, "v")
         if "--withdrawal" in sys.argv:
             source.process.communicate(b"quit\n")
             wait_until(lambda: "gateway-0" not in cluster.get_volume_info("v")["open_on"])
-            output = cluster.run_qblock("volume", "transfer", "v", "--to", "gateway-2").stdout.strip()
+            output = cluster.run_qblock("volume", "transfer", "v", "--to", "gateway-2", "--from", "gateway-1").stdout.strip()
             return "takes over" not in output, f"transfer from gateway-1 to gateway-2: output={output!r}"
         source.check_command("write -P 1 0 4k")
         if "--restart" in sys.argv:

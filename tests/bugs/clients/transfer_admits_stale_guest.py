@@ -7,20 +7,23 @@
 import signal
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, SHORT_RECONNECT_SECONDS, HAS_ID
 
 
 def test_stale_guest():
     with LocalCluster() as cluster:
-        stale_guest = cluster.start_qemu(0, "quickstart")
+        cluster.attach_guest(0)
+        stale_guest = cluster.start_qemu(0, "quickstart", SHORT_RECONNECT_SECONDS)
         stale_guest.check_command("write -P 1 0 64k")
         cluster.stop_gateway(0, signal.SIGKILL)
+        cluster.attach_guest(1)
         guest = cluster.start_qemu(1, "quickstart")
         guest.check_command("write -P 0xbb 0 64k")
         cluster.start_gateway(0)
         assert stale_guest.run_command("write -P 0xaa 0 64k"), "the stale guest wrote before the transfer"
         if not IS_CONTROL:
-            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
+            transfer = cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0", check=HAS_ID)
+            assert HAS_ID or "volume unlock" in transfer.stderr, transfer
         if "--withdraw" in sys.argv:
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
             guest.process.communicate(b"quit\n")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A source's gateway dies during a migration, and the guest is started on a third gateway, where it writes.
 
-Its later migration to the repaired source must work. --second-guest: a guest on the first destination must instead
+Its later migration to the repaired source must work after an unlock. --second-guest: a guest on the first destination must instead
 get EPERM. --control: no migration was permitted before the failure.
 """
 
@@ -27,6 +27,7 @@ def test_migration():
         if "--second-guest" in sys.argv:
             error = cluster.start_qemu(1, "quickstart").run_command("write -P 3 0 64k")
             return error is None, f"a second guest's write to the running guest's volume has error={error}"
+        cluster.run_qblock("volume", "unlock", "quickstart")
         output = cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0").stdout.strip()
         error = cluster.start_qemu(0, "quickstart").run_command("write -P 3 0 64k")
         return bool(error), f"after {output!r}, the destination's write has error={error}"

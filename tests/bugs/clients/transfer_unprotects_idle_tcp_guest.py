@@ -15,6 +15,7 @@ from tcp_guest import TcpQemuIo
 
 def test_second_guest():
     with LocalCluster(gateway_count=3, quota="64MiB") as cluster:
+        cluster.attach_guest(0)
         guest = TcpQemuIo(cluster, 0, "quickstart")
         guest.check_command("write -P 0xbb 0 4k")
         cluster.restart_gateway(0)
@@ -26,7 +27,7 @@ def test_second_guest():
         if "--withdraw" in sys.argv:
             destination.process.communicate(b"quit\n")
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
-        error = cluster.start_qemu(2, "quickstart").run_command("write -P 0xee 0 4k")
+        error = cluster.start_bare_qemu(2, "quickstart").run_command("write -P 0xee 0 4k")
         guest_error = guest.run_command("write -P 1 64k 4k")
         return not error, f"the second guest's write: {error or 'applied'}; the first one's: {guest_error or 'applied'}"
 

@@ -8,13 +8,14 @@ The first guest's read must fail instead of returning the new volume's data. --c
 
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, SHORT_RECONNECT_SECONDS
 from tcp_guest import start_guest
 
 
 def test_read():
     with LocalCluster() as cluster:
-        old_guest = start_guest(cluster, 0, "quickstart")
+        cluster.attach_guest(0)
+        old_guest = start_guest(cluster, 0, "quickstart", SHORT_RECONNECT_SECONDS)
         old_guest.check_command("write -P 1 0 4k")
         cluster.run_qblock("volume", "delete", "quickstart", "--yes", "--force")
         cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")

@@ -8,7 +8,7 @@ The guest must not write to the other or reverted content. --control: the guest 
 import sys
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
+from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test, SHORT_RECONNECT_SECONDS
 
 enter_network_namespace()
 
@@ -29,7 +29,7 @@ def test_guest():
         time.sleep(2)
         guest = cluster.start_qemu(0, "disk") if IS_CONTROL else None
         cluster.partition_gateway(0, [f"controller-{index}" for index in range(3)])
-        guest = guest or cluster.start_qemu(0, "disk")
+        guest = guest or cluster.start_qemu(0, "disk", SHORT_RECONNECT_SECONDS)
         guest.check_command("read -P 1 0 64k")
         if "--revert" in sys.argv:
             cluster.run_qblock("snapshot", "revert", "disk@base", "--force", "--yes")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The cluster is upgraded from QBLOCK_PREVIOUS under an idle guest, which then migrates. Its first request since the
-upgrade is a write on the source during that migration.
+"""The cluster is upgraded from QBLOCK_PREVIOUS under an idle guest, which then migrates. The transfer is refused until
+`volume unlock`. The guest writes on the source before and during the migration.
 
 Expected (V12): the migrated guest's write succeeds. --control: the guest reads before the transfer.
 --replace: it migrates without a request, and a process that started before the upgrade replaces it on the source.
@@ -20,6 +20,11 @@ def test_migration():
         upgrade_cluster(cluster)
         if IS_CONTROL:
             source.check_command("read -P 1 0 4k")
+        transfer = cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1", check=False)
+        assert "volume unlock" in transfer.stderr, transfer
+        cluster.run_qblock("volume", "unlock", "--all")
+        if not IS_CONTROL and "--replace" not in sys.argv:
+            source.check_command("write -P 1 0 4k")
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         destination = cluster.start_qemu(1, "quickstart")
         if "--replace" in sys.argv:

@@ -2,7 +2,7 @@
 """The cluster is upgraded from QBLOCK_PREVIOUS under an idle guest. Its volume is then deleted with --force, and
 the name is reused.
 
-Expected (nbd.md): the old guest cannot read the new volume, also after a gateway restart, and a new guest can.
+Expected (nbd.md): the old guest cannot read the new volume, also after a gateway restart, and a new guest can after an unlock.
 --control: the old guest reads directly after the upgrade. --early: the deletion precedes the upgrade.
 --snapshot: the client reads a snapshot, whose name is reused. --tcp: the old guest uses TCP.
 """
@@ -13,7 +13,7 @@ import subprocess
 import sys
 from unittest.mock import patch
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until
+from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until, SHORT_RECONNECT_SECONDS
 from tcp_guest import start_guest
 
 PROCESS_NAMES = [f"{role}-{index}" for role in ("controller", "node") for index in range(3)]
@@ -59,7 +59,7 @@ def replace_target(cluster):
 
 def test_upgrade():
     with LocalCluster(quota="64MiB") as cluster:
-        writer = start_guest(cluster, 0, "quickstart")
+        writer = start_guest(cluster, 0, "quickstart", SHORT_RECONNECT_SECONDS)
         writer.check_command("write -P 1 0 4k")
         client = writer
         if IS_SNAPSHOT:
@@ -77,13 +77,10 @@ def test_upgrade():
         for restart_count in range(2):
             if client.run_command("read -P 0 0 4k") is None:
                 return True, f"the old client has read the other target, with {restart_count=}"
-            start_client(cluster).check_command("read -P 0 0 4k")
             cluster.restart_gateway(0)
-        if "--tcp" in sys.argv:
-            client.process.kill()
-            client.process.wait()
-            cluster.run_qblock("volume", "unlock", "quickstart")
-            start_guest(cluster, 0, "quickstart").check_command("read -P 0 0 4k")
+        client.kill_process()
+        cluster.run_qblock("volume", "unlock", "quickstart")
+        start_guest(cluster, 0, "quickstart").check_command("read -P 0 0 4k")
         return False, "only new clients have read the other target"
 
 

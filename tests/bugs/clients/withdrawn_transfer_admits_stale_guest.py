@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A guest's TCP proxy is killed, and its replacement writes on gateway-1. While a transfer back to gateway-0 is pending,
+"""A guest's TCP proxy is killed, and its replacement writes on gateway-1. A transfer back to gateway-0 is refused,
 the proxy returns and the stale guest reads. The transfer is withdrawn, and the replacement writes again and stops.
 
 Expected (nbd.md, B1): the stale guest's write, with no transfer pending, is refused. Requires socat.
@@ -35,7 +35,8 @@ def test_withdrawal():
         start_proxy(cluster, socket_path)
         if IS_CONTROL:
             stale_guest.check_command("read 0 4k")
-        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
+        transfer = cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0", check=False)
+        assert "volume unlock" in transfer.stderr, transfer
         stale_guest.check_command("read 0 4k")
         assert "stays on" in cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1").stdout
         guest.check_command("write -P 0xbb 0 4k")
