@@ -1,6 +1,7 @@
 """QBLOCK_PREVIOUS (0.1.0) crashes directly after an overwrite, and the cluster is upgraded.
 
-Default: only node-0 has received the unacknowledged overwrite, and its block is torn. node-1 does not return.
+Default: only node-0 has received the unacknowledged overwrite, and its block is torn. node-1 does not return,
+and the operator confirms the others.
 Expected (promise 3): the two running members serve the acknowledged content.
 --frame: node-0 and node-1 have acknowledged it, one bit of node-0's last log frame is flipped, and ALL nodes start.
 Expected (promise 1): the new content.
@@ -105,6 +106,7 @@ def run_test():
             time.sleep(8)
             results.append(read_block(cluster, 70))
             return None if results == ["new", "new"] else f"with all nodes running, reads return {results}"
+        cluster.run_command("node", "confirm", "node-0", "node-2", "--yes")
         result = read_block(cluster, 70)
         if result in ("old", "new"):
             return None
