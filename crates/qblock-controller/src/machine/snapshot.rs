@@ -143,7 +143,6 @@ impl StateMachine {
     pub(super) fn start_branch(&mut self, volume: &mut VolumeEntry, base_layer_id: LayerId) {
         self.start_layer(volume);
         volume.branches.insert(volume.head_layer_id, base_layer_id);
-        volume.revert_epoch = volume.attach_epoch;
     }
 
     pub(super) fn check_snapshot_limit(&self, volume: &VolumeEntry) -> Result<(), ControlError> {

@@ -86,7 +86,6 @@ fn convert_volume(volume: &VolumeEntry, guests: &mut Guests) -> live::VolumeEntr
         attach_epoch: volume.attach_epoch,
         unclean_epoch: volume.unclean_epoch,
         first_unclean_layer_id: volume.first_unclean_layer_id,
-        revert_epoch: volume.revert_epoch,
         holder: transcode(&volume.holder),
         head_layer_id: volume.head_layer_id,
         branches: volume.branches.clone(),

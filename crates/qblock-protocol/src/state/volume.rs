@@ -59,8 +59,6 @@ pub struct VolumeEntry {
     pub unclean_epoch: Option<AttachEpoch>,
     /// While `unclean_epoch` is set, no lower layer has an unresolved write.
     pub first_unclean_layer_id: LayerId,
-    /// Attach epoch that the latest revert started. Handles opened before it cannot write.
-    pub revert_epoch: AttachEpoch,
     pub holder: Option<Holder>,
     pub head_layer_id: LayerId,
     /// Maps each layer that a revert started to the layer below it. Any other layer lies on the

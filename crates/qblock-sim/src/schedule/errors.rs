@@ -8,7 +8,7 @@ use std::sync::Arc;
 use qblock_client::admin::AdminError;
 use qblock_client::{ErrorKind, VolumeError};
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{AccessRefusal, ClusterState, VolumeEntry, VolumeId};
+use qblock_protocol::{AccessRefusal, ClusterState, QUORUM_SIZE, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
 use super::{AMPLE_SLOT_COUNT, Schedule};
@@ -174,11 +174,11 @@ impl ErrorChecker {
                 may_use_other_volume
                     || current.is_some_and(|entry| entry.attach_epoch > *attach_epoch)
             }
-            // An open does not wait if neither a node nor a controller replies. A gateway cannot
-            // learn the address of a node that has never registered.
-            (VolumeError::ClusterUnreachable(_), _) => {
-                !state.iter_nodes().any(|node| is_reachable(&node.name))
-            }
+            // An open without a leader needs a majority of one group (W5), and does not wait for it.
+            (VolumeError::ClusterUnreachable(_), _) => state.iter_groups().all(|(_, group)| {
+                let nodes = group.members.iter().filter_map(|it| state.get_node(it.node_id));
+                nodes.filter(|node| is_reachable(&node.name)).count() < QUORUM_SIZE
+            }),
             (VolumeError::NameUnconfirmed { .. }, _) => {
                 !self.cluster.list_controller_names().iter().all(|name| is_reachable(name))
                     && (is_deleted

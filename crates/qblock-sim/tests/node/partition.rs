@@ -107,7 +107,7 @@ fn reads_block_after_snapshot_deletion_that_only_one_member_has_received() {
         });
         let command = VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() };
         cluster.administer_volume(VOLUME, command).await.unwrap();
-        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.administer_volume(VOLUME, VolumeCommand::FORCED_DETACH).await.unwrap();
         kill_controllers(&cluster);
         cluster.kill_process("node-2");
 

@@ -237,8 +237,6 @@ pub enum VolumeCommand {
 
 impl VolumeCommand {
     pub const FORCED_DETACH: Self = Self::Detach { gateway_name: None, is_forced: true };
-    #[expect(non_upper_case_globals)]
-    pub const ForceDetach: Self = Self::FORCED_DETACH;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,8 +28,7 @@ pub use self::attachment::{
     OpenTarget, OpenTargets, PollReply, PollSession, RenewAttachment, RenewSession,
 };
 pub use self::claims::{
-    AttachWriter as Attach, AttachWriter, ClaimChange, ClaimStatus, Connections, ReportClaims,
-    ReportConnections,
+    AttachWriter, ClaimChange, ClaimStatus, Connections, ReportClaims, ReportConnections,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
