@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{AddBlockLoss, ListOutdatedClients, MAX_CONTROL_WAIT};
-use qblock_protocol::{StateUpdate, guard};
+use qblock_protocol::{Revision, StateUpdate, guard};
 use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, timeout_at};
 
@@ -52,11 +52,21 @@ impl Leader {
             .filter(|name| !machine.is_gateway_stopped(name))
             .chain(machine.iter_gateway_names())
             .filter(|name| {
-                guard!("W9.rebuild-gateways") && !sessions.has_gateway_revision(name, revision)
+                guard!("W9.rebuild-gateways") && !self.has_gateway_revision(name, revision)
             });
         let client_names = (client_claims.iter().map(|claim| &claim.owner))
             .filter(|owner| guard!("W9.rebuild-clients") && !sessions.has_revision(owner, revision))
             .map(|owner| &owner.name);
         gateway_names.chain(client_names).cloned().collect()
+    }
+
+    /// Returns whether the gateway has a session that has not ended, and each has confirmed `revision`.
+    /// Every worker thread has its own session, and finds a new leader at its own time.
+    fn has_gateway_revision(&self, name: &str, revision: Revision) -> bool {
+        let mut holders = self.list_sessions(name);
+        holders.retain(|holder| !self.has_session_ended(holder));
+        self.get_silence_start(None).elapsed() >= self.replica.config.holder_timeout
+            && !holders.is_empty()
+            && holders.iter().all(|holder| self.sessions.borrow().has_revision(holder, revision))
     }
 }

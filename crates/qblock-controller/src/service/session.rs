@@ -131,14 +131,6 @@ impl Sessions {
         self.sessions.get(holder).is_some_and(|session| session.known_revision >= revision)
     }
 
-    /// Returns whether the gateway has a connected session, and each has confirmed `revision`.
-    pub fn has_gateway_revision(&self, name: &str, revision: Revision) -> bool {
-        let [first, last] =
-            [0, u64::MAX].map(|session_id| Holder { name: name.into(), session_id });
-        let sessions = self.sessions.range(first..=last).map(|(_, session)| session);
-        sessions.filter(|it| it.is_connected()).map(|it| it.known_revision).min() >= Some(revision)
-    }
-
     fn has_unsent_check(&self, holder: &Holder) -> bool {
         self.checks
             .is_awaiting(self.sessions.get(holder).map_or(0, |session| session.sent_check_id))
