@@ -19,6 +19,7 @@ def test_read():
         old_guest.check_command("write -P 1 0 4k")
         cluster.run_qblock("volume", "delete", "quickstart", "--yes", "--force")
         cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")
+        cluster.attach_guest(1)
         new_guest = cluster.start_qemu(1, "quickstart")
         new_guest.check_command("write -P 0xbb 0 4k")
         if not IS_CONTROL:
