@@ -16,12 +16,26 @@ pub enum WritePath {
     Staged,
 }
 
+/// Decides what ends a client's claims, besides its own report and an unlock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ClientKind {
+    /// Its claims belong to its session.
+    #[default]
+    ReadWrite,
+    /// It cannot write, so its claims also end once its session is silent and disconnected.
+    ReadOnly,
+    /// Its users reconnect, so its claims pass to the later sessions of its name.
+    Gateway,
+}
+
 /// Parameters of [`Client::new`](crate::Client::new). The rack, the random seed and the timeouts of
 /// calls and quorums are those of the client's `Cluster`.
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
     /// Name under which the client holds attachments. A gateway uses the name in its certificate.
     pub name: String,
+    /// A client with a gateway's certificate is always of `ClientKind::Gateway`.
+    pub kind: ClientKind,
     pub write_path: WritePath,
     /// A write that changes more pages of a block reads the others and sends the whole block.
     pub max_patch_pages: usize,
@@ -52,6 +66,7 @@ impl Default for ClientConfig {
     fn default() -> Self {
         Self {
             name: "client".to_owned(),
+            kind: ClientKind::default(),
             write_path: WritePath::default(),
             max_patch_pages: PAGES_PER_BLOCK - 1,
             space_timeout: SPACE_TIMEOUT,

@@ -15,7 +15,7 @@ use crate::leader_contact::LeaderContact;
 use crate::read::{ListingLimit, ReadCache};
 use crate::state_lookup::StateLookups;
 use crate::write::{NodeSpaces, VersionCache};
-use crate::{ClientConfig, ClientCounters};
+use crate::{ClientConfig, ClientCounters, ClientKind};
 
 pub(crate) struct ClientContext {
     pub cluster: Rc<Cluster>,
@@ -51,6 +51,10 @@ impl ClientContext {
             cluster,
             config,
         })
+    }
+
+    pub fn is_gateway(&self) -> bool {
+        self.cluster.is_gateway() || self.config.kind == ClientKind::Gateway
     }
 
     pub fn get_volume(&self, volume_id: VolumeId) -> Result<Arc<VolumeEntry>, QuorumError> {

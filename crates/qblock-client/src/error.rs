@@ -36,6 +36,8 @@ pub enum VolumeError {
     RequestTooLarge { length_bytes: usize },
     #[error("a snapshot is read-only; create a writable copy with `qblock volume clone`")]
     ReadOnly,
+    #[error("this client cannot write, because its `ClientConfig::kind` is `ReadOnly`")]
+    ReadOnlyClient,
     #[error(
         "the export name {name:?} is invalid: {source}; use the name that `qblock volume attach` printed"
     )]
@@ -108,8 +110,8 @@ impl VolumeError {
             | Self::InvalidExportName { .. }
             | Self::RequestTooLarge { .. } => ErrorKind::InvalidArgument,
             Self::ReadOnly
+            | Self::ReadOnlyClient
             | Self::StaleHandle
-            | Self::StaleRequest { .. }
             | Self::Refused(
                 ControlError::VolumeInUse { .. }
                 | ControlError::AccessRefused(_)

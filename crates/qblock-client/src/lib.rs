@@ -50,7 +50,7 @@ mod write_permission;
 
 pub use claim::{ClaimStore, StoredClaim};
 pub use client::Client;
-pub use config::{ClientConfig, WritePath};
+pub use config::{ClientConfig, ClientKind, WritePath};
 pub use counters::{ClientCounters, RequestCounters};
 pub use directory::{ClusterDescription, ClusterDirectory, DirectoryError};
 pub use error::{ErrorKind, VolumeError};

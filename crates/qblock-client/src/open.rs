@@ -34,17 +34,17 @@ impl Client {
     /// If another client holds the volume and does not answer, this waits a few seconds and fences it.
     /// Without a leader it needs a majority of one group, and beside another holder it can then only read.
     pub async fn open_volume(&self, export_name: &str) -> Result<Volume, VolumeError> {
-        self.open_handle(&ExportName::parse(export_name)?, OpenOptions::default()).await
+        self.open_within_timeout(&ExportName::parse(export_name)?, OpenOptions::default()).await
     }
 
     /// Like [`Self::open_volume`], but also opens a volume whose import is unfinished.
     pub async fn open_incomplete_volume(&self, name: &str) -> Result<Volume, VolumeError> {
         let options = OpenOptions { allows_incomplete: true, ..OpenOptions::default() };
-        self.open_handle(&ExportName::parse(name)?, options).await
+        self.open_within_timeout(&ExportName::parse(name)?, options).await
     }
 
     /// Like [`Self::open_volume`], for a gateway's connection. `is_reconnecting` is whether its client
-    /// reconnects and resends its requests by itself.
+    /// reconnects and resends its requests by itself. It fails at once without a leader and a majority.
     pub async fn open_export(
         &self,
         name: &ExportName,
@@ -61,6 +61,23 @@ impl Client {
         let has_leader = self.fetch_leader_state().await;
         let (entry, target) = self.fetch_export(name, OpenOptions::default(), has_leader).await?;
         Ok(ExportDescription::new(&entry, target))
+    }
+
+    /// Waits for a majority as a read does, unless the client has never reached the cluster.
+    async fn open_within_timeout(
+        &self,
+        name: &ExportName,
+        options: OpenOptions,
+    ) -> Result<Volume, VolumeError> {
+        let mut backoff = self.context().create_backoff(self.context().compute_deadline());
+        loop {
+            let result = self.open_handle(name, options).await;
+            let is_outage = matches!(result, Err(VolumeError::ClusterUnreachable(_)))
+                && self.cluster().state().group_count() > 0;
+            if !is_outage || !backoff.wait_for_retry().await {
+                return result;
+            }
+        }
     }
 
     async fn open_handle(
@@ -122,7 +139,7 @@ impl Client {
     fn has_rival_holder(&self, entry: &VolumeEntry) -> bool {
         let own = self.holder();
         !entry.is_multi_attach
-            && entry.holder.as_ref().is_some_and(|holder| match self.cluster().is_gateway() {
+            && entry.holder.as_ref().is_some_and(|holder| match self.context().is_gateway() {
                 true => holder.name != own.name,
                 false => holder != own,
             })

@@ -18,7 +18,9 @@ use crate::counters::RequestKind;
 use crate::handle::HandleState;
 use crate::read::{ChangeList, Reader, concatenate_segments, iter_earlier_snapshots};
 use crate::volume_state::VolumeState;
-use crate::{ChangeExtent, Client, ErrorKind, Extent, RequestStamp, Segment, VolumeError};
+use crate::{
+    ChangeExtent, Client, ClientKind, ErrorKind, Extent, RequestStamp, Segment, VolumeError,
+};
 
 /// Largest length of a read or write.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
@@ -330,7 +332,11 @@ impl Volume {
     }
 
     fn check_writable(&self) -> Result<(), VolumeError> {
-        if self.is_read_only() { Err(VolumeError::ReadOnly) } else { Ok(()) }
+        match self.state.context.config.kind {
+            _ if self.is_read_only() => Err(VolumeError::ReadOnly),
+            ClientKind::ReadOnly => Err(VolumeError::ReadOnlyClient),
+            ClientKind::ReadWrite | ClientKind::Gateway => Ok(()),
+        }
     }
 
     /// Returns `None` for a valid range that is empty.

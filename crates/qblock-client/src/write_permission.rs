@@ -105,7 +105,7 @@ impl VolumeState {
         let Some(claim) = identity.as_claim() else { return result };
         match result {
             Err(AccessRefusal::ClaimEnded { .. }) if !claim.is_reported() => {
-                if self.context.cluster.is_gateway() {
+                if self.context.is_gateway() {
                     entry.check_gateway_permitted(client_name)?;
                 }
             }
@@ -120,7 +120,7 @@ impl VolumeState {
 
     /// A new handle can be the successor of a guest that ran under another claim, which it must displace.
     fn must_repeat_attach(&self, stamp: &RequestStamp, entry: &VolumeEntry) -> bool {
-        let (holder, is_gateway) = (&self.context.holder, self.context.cluster.is_gateway());
+        let (holder, is_gateway) = (&self.context.holder, self.context.is_gateway());
         guard!("W3.first-write-attaches")
             && !stamp.handle.is_writer.get()
             && stamp.identity.as_claim().is_some()

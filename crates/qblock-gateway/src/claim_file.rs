@@ -207,7 +207,10 @@ mod tests {
         let slot = encode_slot(&create_list(7, "disk")).unwrap();
 
         let text: String = slot[..48].iter().map(|byte| format!("{byte:02x}")).collect();
-        assert_eq!(text, "GOLDEN");
+        assert_eq!(
+            text,
+            "aa96e3a915929d547162636c61696d0107000000000000001200000001031f01046469736b0007020300010104000000"
+        );
     }
 
     #[test]

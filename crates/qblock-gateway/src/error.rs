@@ -21,6 +21,11 @@ pub enum GatewayError {
         "cannot read the claim file {path:?}; repair it, or stop this gateway's guests and then delete it"
     )]
     ClaimFile { path: PathBuf, source: io::Error },
+    #[error(
+        "another gateway runs in {directory:?}; give it all listeners, or create a directory for this one \
+         with `qblock credentials issue gateway`"
+    )]
+    DirectoryInUse { directory: PathBuf },
     #[error("cannot start a gateway worker")]
     WorkerStart(#[source] Box<dyn Error + Send + Sync>),
     #[error("a gateway worker has stopped")]

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::error::Error;
+use std::fs::TryLockError;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -159,12 +160,18 @@ impl Gateway {
 async fn load_claim_file(
     directory: &Path,
 ) -> Result<(io::Result<Rc<dyn File>>, ClaimList), GatewayError> {
+    let path = directory.join(CLAIM_FILE_NAME);
+    // Each of two processes would take the other's claims for lost.
+    if fs::File::open(&path)
+        .is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+    {
+        return Err(GatewayError::DirectoryInUse { directory: directory.into() });
+    }
     let open_file = async { open_claim_file(&*open_disk(directory, Backend::ThreadPool)?).await };
     let error = match open_file.await {
         Ok((file, list)) => return Ok((Ok(file), list)),
         Err(error) => error,
     };
-    let path = directory.join(CLAIM_FILE_NAME);
     tracing::warn!(?path, %error, "cannot write the claim file; a bare name opened without a leader can only be read");
     let list = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(ClaimList::default()),

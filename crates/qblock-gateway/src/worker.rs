@@ -287,11 +287,14 @@ impl Worker {
         self.counters.borrow_mut().open_connection_count += 1;
         let result = session.serve(&device, write_tracker, stop.cancelled()).await;
         self.counters.borrow_mut().open_connection_count -= 1;
-        volume.set_user_lost(session.has_lost_client());
+        let is_client_lost = session.has_lost_client();
+        volume.set_user_lost(is_client_lost);
         if volume.is_revoked() {
             tracing::warn!(export_name = %name, "closed an NBD connection whose attachment was revoked");
         } else if let Err(error) = result {
-            tracing::info!(export_name = %name, %error, "NBD connection ended with an error");
+            tracing::info!(export_name = %name, %error, is_client_lost, "NBD connection ended with an error");
+        } else if is_client_lost {
+            tracing::info!(export_name = %name, is_client_lost, "NBD connection ended without NBD_CMD_DISC");
         }
     }
 }

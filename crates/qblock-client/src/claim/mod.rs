@@ -22,9 +22,9 @@ pub(crate) use self::local_claim::{LocalClaim, Validity};
 use self::report::ReportState;
 use self::store::StoreState;
 pub use self::store::{ClaimStore, StoredClaim};
-use crate::ExportName;
 use crate::context::ClientContext;
 use crate::handle::Identity;
+use crate::{ClientKind, ExportName};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct ClaimKey {
@@ -104,7 +104,7 @@ impl ClaimTable {
 impl ClientContext {
     /// Returns `None` for a client whose claims are its session's.
     fn get_gateway_name(&self) -> Option<&str> {
-        self.cluster.is_gateway().then_some(&self.holder.name)
+        self.is_gateway().then_some(&self.holder.name)
     }
 
     fn create_claim_key(
@@ -116,7 +116,7 @@ impl ClientContext {
         ClaimKey {
             volume_name: volume_name.into(),
             snapshot_name: snapshot_name.map(str::to_owned),
-            target: (!self.cluster.is_gateway()).then_some(target),
+            target: (!self.is_gateway()).then_some(target),
         }
     }
 
@@ -225,8 +225,8 @@ impl ClientContext {
         let status = if ended.refused_epoch.get() == Some(entry.attach_epoch) {
             // An unlock admits what the lock has refused, unless another writer has attached since.
             ClaimStatus::Opened { entry_revision: entry.revision }
-        } else if ended.snapshot_name.is_some()
-            && !self.cluster.is_gateway()
+        } else if (ended.snapshot_name.is_some() || self.config.kind == ClientKind::ReadOnly)
+            && !self.is_gateway()
             && ended.record.get().is_some()
         {
             // The controllers end such a claim when its session is silent.

@@ -7,6 +7,7 @@ use qblock_protocol::guard;
 use qblock_protocol::message::control::{ClaimStatus, ReportClaims};
 
 use super::{ClaimTable, LocalClaim, Validity};
+use crate::ClientKind;
 use crate::context::ClientContext;
 use crate::entry_push::push_to_any_group;
 use crate::handle::HandleState;
@@ -75,7 +76,8 @@ impl ClientContext {
                 holder: self.holder.clone(),
                 history_id: self.cluster.state().get_fixed_history_id(),
                 sequence: report.sequence.get(),
-                is_read_only: false,
+                is_read_only: self.config.kind == ClientKind::ReadOnly,
+                is_gateway: self.is_gateway(),
                 changes,
             };
             let update = match self.cluster.call_controller(&request).await {

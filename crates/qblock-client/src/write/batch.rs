@@ -133,6 +133,7 @@ impl VolumeState {
         let needs_separate_attempts = batch.requests.len() > 1
             && result.as_ref().is_err_and(|error| {
                 matches!(error.kind(), ErrorKind::OutOfSpace | ErrorKind::NotPermitted)
+                    || matches!(error, VolumeError::StaleRequest { .. })
                     || matches!(error, VolumeError::Quorum(QuorumError::BlockLost { .. }))
             });
         if needs_separate_attempts {

@@ -29,7 +29,8 @@ impl Leader {
             validate_name("volume name", &change.volume_name)?;
             change.snapshot_name.iter().try_for_each(|it| validate_name("snapshot name", it))?;
         }
-        let (name, is_gateway) = (&report.holder.name, connection.peer().role == Role::Gateway);
+        let name = &report.holder.name;
+        let is_gateway = connection.peer().role == Role::Gateway || report.is_gateway;
         if is_gateway
             && report.changes.iter().any(|change| change.status != ClaimStatus::Ended)
             && self.borrow_machine().is_gateway_stopped(name)

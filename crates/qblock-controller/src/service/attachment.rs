@@ -32,7 +32,12 @@ impl Leader {
         if is_queued {
             self.wait_for_attach_turn(volume_id, holder, deadline).await?;
         }
-        let is_gateway = connection.peer().role == Role::Gateway;
+        // A gateway that runs with an administrator's certificate has declared itself in its report.
+        let has_gateway_claim = self.borrow_machine().get_volume(volume_id).is_ok_and(|volume| {
+            (volume.claims.iter())
+                .any(|it| it.is_gateway && request.writer_id == WriterId::Claim(it.claim_id))
+        });
+        let is_gateway = connection.peer().role == Role::Gateway || has_gateway_claim;
         let result = self.run_attach(&request, is_gateway, deadline).await;
         if is_queued {
             let queues = &mut self.sessions.borrow_mut().attach_queues;

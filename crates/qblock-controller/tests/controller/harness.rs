@@ -267,6 +267,7 @@ impl TestSession {
             holder,
             sequence,
             is_read_only: self.is_read_only,
+            is_gateway: false,
             changes: vec![change],
         };
         Ok(self.peer.call_leader(&report).await?.decode().volumes[0].clone())

@@ -150,6 +150,7 @@ async fn refuses_session_of_other_history() {
         };
         let report = ReportClaims {
             is_read_only: false,
+            is_gateway: false,
             holder,
             history_id,
             sequence: 1,

@@ -13,14 +13,30 @@ use qblock_rpc::ServerConnection;
 
 use crate::replica::Replica;
 
+type AnnouncementTable = RefCell<BTreeMap<Holder, (ServerConnection, AnnounceOpenVolumes)>>;
+
 pub(super) struct Announcements {
     replica: Rc<Replica>,
-    by_session: RefCell<BTreeMap<Holder, (ServerConnection, AnnounceOpenVolumes)>>,
+    by_session: Rc<AnnouncementTable>,
 }
 
 impl Announcements {
     pub fn new(replica: &Rc<Replica>) -> Self {
-        Self { replica: Rc::clone(replica), by_session: RefCell::default() }
+        let by_session = Rc::<AnnouncementTable>::default();
+        let observed = (Rc::downgrade(replica), Rc::clone(&by_session));
+        // An announcement that a gateway's return has ended must not count again after its next stop.
+        replica.cluster.add_state_observer(move |update| {
+            if let Some(replica) = observed.0.upgrade().filter(|_| update.gateways.is_some()) {
+                Self { replica, by_session: Rc::clone(&observed.1) }.remove_invalid_announcements();
+            }
+        });
+        Self { replica: Rc::clone(replica), by_session }
+    }
+
+    fn remove_invalid_announcements(&self) {
+        self.by_session
+            .borrow_mut()
+            .retain(|_, (connection, other)| self.is_valid(connection, other));
     }
 
     pub fn record_announcement(&self, connection: &ServerConnection, request: AnnounceOpenVolumes) {

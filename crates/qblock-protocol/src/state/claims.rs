@@ -182,7 +182,9 @@ pub enum AccessRefusal {
         quote(.name), quote(.client_name)
     )]
     HandedOver { name: String, client_name: String },
-    #[error("the claim under which volume {name:?} was opened has ended; open the volume again")]
+    #[error(
+        "the claim under which volume {name:?} was opened has ended, after an unlock or another writer; open the volume again"
+    )]
     ClaimEnded { name: String },
     #[error(
         "a client of {gateway_name:?} used the name {name:?} for other data, and can reconnect; stop \

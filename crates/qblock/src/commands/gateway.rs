@@ -8,7 +8,7 @@ use std::thread::available_parallelism;
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use clap::{Subcommand, value_parser};
-use qblock_client::{Client, ClientConfig, WritePath};
+use qblock_client::{Client, ClientConfig, ClientKind, ClusterDirectory, WritePath};
 use qblock_disk::start_heap_prefaulting;
 use qblock_gateway::{Gateway, GatewayConfig};
 use qblock_nbd::Address;
@@ -25,7 +25,7 @@ use crate::export_uri::ServerUri;
 use crate::output::format_table;
 use crate::process_report::ProcessReporter;
 use crate::service::{
-    PollingOption, listen_for_termination, open_client_directory, resolve_address,
+    PollingOption, listen_for_termination, open_client_directory, read_host_name, resolve_address,
 };
 use crate::units::{parse_label, parse_size};
 
@@ -110,6 +110,14 @@ async fn print_gateway_list(options: &GlobalOptions) -> Result<()> {
     })
 }
 
+/// The gateways of one name share their claims, and an administrator's certificate can be on many machines.
+fn select_gateway_name(directory: &ClusterDirectory) -> String {
+    match directory.certificate().identity.role {
+        Role::Gateway => directory.name().into(),
+        _ => format!("{}.{}", directory.name(), read_host_name()),
+    }
+}
+
 async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {
     let RunOptions { socket, listen, tls_directory, rack, threads, cache_size, .. } = run_options;
     let directory = open_client_directory(&options.get_cluster_path()?, Role::Gateway)?;
@@ -129,7 +137,8 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
             .min(MAX_DEFAULT_THREAD_COUNT),
     })?;
     let client_config = ClientConfig {
-        name: directory.name().into(),
+        name: select_gateway_name(&directory),
+        kind: ClientKind::Gateway,
         write_path: if run_options.staged_writes {
             WritePath::Staged
         } else {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use qblock_client::admin::Admin;
-use qblock_client::{Client, ClientConfig, Segment, Volume, VolumeError};
+use qblock_client::{Client, ClientConfig, ClientKind, Segment, Volume, VolumeError};
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_protocol::{VolumeEntry, compute_device_bytes};
 use tokio::sync::mpsc;
@@ -35,8 +35,19 @@ pub struct ExportOptions {
 
 /// Returns the confirmation for the user, unless the image may have gone to standard output.
 pub async fn export_volume(admin: &Admin, options: ExportOptions) -> Result<Option<String>> {
+    let config = ClientConfig { kind: ClientKind::ReadOnly, ..ClientConfig::default() };
+    let client = Client::new(admin.cluster().clone(), config);
+    let result = export_image(admin, &client, options).await;
+    client.report_closed_volumes().await;
+    result
+}
+
+async fn export_image(
+    admin: &Admin,
+    client: &Client,
+    options: ExportOptions,
+) -> Result<Option<String>> {
     let ExportOptions { name, file, force } = options;
-    let client = Client::new(admin.cluster().clone(), ClientConfig::default());
     let volume = client.open_volume(&name).await?;
     // One entry determines both the size and the content, however long opening `file` takes.
     let entry = client.cluster().state().get_volume(volume.volume_id()).cloned();
@@ -45,13 +56,11 @@ pub async fn export_volume(admin: &Admin, options: ExportOptions) -> Result<Opti
     let export = async {
         let (writer, pending_file) =
             run_on_thread(move || ImageWriter::open(&path, size_bytes, force)).await?;
-        write_consistent_image(admin, &client, &volume, &entry, writer, size_bytes).await?;
+        write_consistent_image(admin, client, &volume, &entry, writer, size_bytes).await?;
         pending_file.map(PendingFile::commit).transpose()
     };
     let size = format_size(size_bytes);
-    let result = export.await;
-    volume.close().await;
-    let commit = result.with_context(|| format!("cannot export {name:?} to {file:?}"))?;
+    let commit = export.await.with_context(|| format!("cannot export {name:?} to {file:?}"))?;
     Ok(commit.map(|()| format!("Exported {name:?} of {size} to {file:?}.")))
 }
 

@@ -139,7 +139,8 @@ fn refuses_changes_to_all_roles_but_admin() {
             "node set-quota node-0 32MiB",
             "config set low_water 90%",
         ] {
-            let expected_text = if name == "gateway-0" {
+            // `set-quota` first lists the processes.
+            let expected_text = if name == "gateway-0" && !command.contains("set-quota") {
                 "may not act for an administrator"
             } else {
                 "role may not call"

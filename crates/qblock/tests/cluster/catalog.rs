@@ -291,7 +291,7 @@ fn hands_volume_over_with_credentials_of_holding_gateway_only() {
     let target = cluster.open_volume(1, "disk");
     let transfer = "volume transfer disk --to gateway-1 --cluster cluster";
 
-    cluster.assert_fails(&format!("{transfer}/gateway-1"), "may not act for the holder");
+    cluster.assert_fails(&format!("{transfer}/gateway-1"), "cannot be running on");
     cluster.run(&format!("{transfer}/gateway-0"));
 
     target.write_all(0, &data);

@@ -26,6 +26,8 @@ pub struct ReportClaims {
     /// Whether the session never writes, like that of an export. It has no effect for a gateway.
     pub is_read_only: bool,
     pub changes: Vec<ClaimChange>,
+    /// Whether the session is a gateway's. A gateway's certificate implies it, and an administrator's permits it.
+    pub is_gateway: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -158,6 +158,7 @@ impl Scenario {
                 holder,
                 sequence: client.sequence,
                 is_read_only: false,
+                is_gateway: false,
                 changes,
             };
             if status != ClaimStatus::Ended {
