@@ -15,7 +15,7 @@ use qblock_protocol::message::block::Vote;
 use qblock_protocol::message::position::{MAX_WITNESS_COUNT, StoreOnWitnesses, WitnessIds};
 use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
-use qblock_protocol::{Member, NodeId, guard};
+use qblock_protocol::{Member, NodeId, guard, is_majority};
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
 
@@ -81,6 +81,7 @@ impl Cluster {
         voters: &[VoterPosition],
         policy: WitnessPolicy,
     ) -> Result<Certificate, CertificateError> {
+        assert!(is_majority(voters.iter()), "a certificate needs a majority: voters={voters:?}");
         let positions = Vec::from_iter(voters.iter().map(|voter| voter.to_witness()));
         let witnesses =
             try_join_all(voters.iter().map(|voter| self.reach_witnesses(voter, policy)));

@@ -498,10 +498,21 @@ fn check_read_awaits_certificate(holder_count: usize) {
         fixture.stop_third_member();
         fixture.stop_background_resolution();
         fixture.abandon_write(&voters[..holder_count]).await;
+        // The reader cannot have the silent writer fenced, which would make it resolve the block.
+        cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
         let (rule_id, data) = (fixture.hold_positions(), generate_data(2, BLOCK));
+        let positions = cluster.network().wait_for_message(|message| {
+            message.is_request::<StorePositions>() && message.is_from("second")
+        });
+        // With a prepare, the test would observe that phase's certificate instead.
+        cluster.network().add_observer(|message| assert!(!message.is_request::<Prepare>()));
         let mut read = pin!(assert_content(&reader, 0, &data));
 
-        assert_pending(read.as_mut()).await;
+        tokio::select! {
+            biased;
+            () = &mut read => panic!("the read has stored no position"),
+            _ = positions => assert_pending(read.as_mut()).await,
+        }
 
         assert_eq!(fixture.count_marked_voters(), 0);
         cluster.network().remove_rule(rule_id);
