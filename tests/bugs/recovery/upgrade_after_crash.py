@@ -4,7 +4,7 @@ Default: only node-0 has received the unacknowledged overwrite, and its block is
 and the operator confirms the others.
 Expected (promise 3): the two running members serve the acknowledged content.
 --frame: node-0 and node-1 have acknowledged it, one bit of node-0's last log frame is flipped, and ALL nodes start.
-Expected (promise 1): the new content.
+Expected (promise 1): the new content, once the operator has confirmed the intact nodes.
 --holder-down, with --frame: node-1 does not return. Expected (promise 2): not the old content.
 --zeroed, with --frame: the frame's sector is zeroed instead.
 --control leaves out the damage.
@@ -102,6 +102,9 @@ def run_test():
         cluster.start_processes(*CONTROLLERS, *(NODES if IS_FRAME else ["node-0", "node-2"]), "gateway-0")
         if IS_FRAME:
             time.sleep(1)
+            # A damaged node rejoins, so its old incarnation never replies to the others.
+            if "rejoining" in (cluster.directory / "node-0/log").read_text():
+                cluster.run_command("node", "confirm", "node-1", "node-2", "--yes")
             results = [read_block(cluster, 70)]
             time.sleep(8)
             results.append(read_block(cluster, 70))
