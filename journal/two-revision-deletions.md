@@ -19,6 +19,7 @@ It was not model-checked. The counterexamples below come from reasoning, and eac
 | A revert waits as an intent | The rebuild would have to replay the revert below its skipped layers, or it hides writes in the new head. Every attach and seal would need a refusal meanwhile | The revert applies at once, and keeps the former head as a snapshot with an intent |
 | Abandon the absent members of the groups without a majority | A and B alone stored an intent. X, of other groups, got the deletion and freed its copies. The rebuild abandons A and B, misses X, and lists the volume. X and a lagging partner then return old data | Once any group lacks a majority, *every* node is read or abandoned |
 | The same, with X read | A gateway passes the deletion of a snapshot to X between the rebuild's read and its push | After the rebuild's fence, a node takes no earlier entry that frees a layer |
+| Two members of every group suffice | Only A and B know a written volume. A's machine is restored, B is silent, and the controllers are lost. The rebuild reads A and C, and records the volume as deleted; B then drops the last copies | Beside a silent member, only confirmed ones count |
 | `--abandon` removes its nodes | After an undeclared restore, all nodes run without an incarnation. Removing them revokes the only disks that `group rebuild` could read | A named node that replies is not removed |
 | A removal exits with 0 only when two members store it | Two of three nodes are dead. Their removal, which the procedure requires, could never succeed | If no group has two members left, one node suffices, since a rebuild then reads all |
 | Any forced removal ends the wait of restarted controllers for its group | A is removed and B is silent. Both can hold a revision that rolled-back controllers would reissue. This was the earlier behaviour | B is started or named too. No mutant |

@@ -5,13 +5,15 @@
 
 use std::collections::BTreeSet;
 
-use qblock_protocol::{Liveness, NodeEntry, NodeMode, QUORUM_SIZE, Role, StateUpdate, guard};
+use qblock_protocol::{
+    Liveness, Member, NodeEntry, NodeMode, QUORUM_SIZE, Role, StateUpdate, guard,
+};
 
 use super::RecoveryError;
 use super::survey::Survey;
 
-/// Returns the number of groups without a reachable majority. Fails if there is one, unless
-/// `abandoned_names` has every node that did not supply the state of its current incarnation.
+/// Returns the number of groups without a reachable majority. Fails if there is one, or one whose majority
+/// is unconfirmed, unless `abandoned_names` has every node that did not supply the state of its current incarnation.
 pub(super) fn check_absent_nodes(
     survey: &Survey,
     abandoned_names: &BTreeSet<String>,
@@ -28,6 +30,7 @@ pub(super) fn check_absent_nodes(
         (survey.groups.iter().map(|group| &group.entry))
             .filter(|group| survey.count_reachable_members(group) < QUORUM_SIZE),
     );
+    let unconfirmed_names = list_unconfirmed_nodes(survey);
     let is_required = |node: &NodeEntry| {
         guard!("R22.read-or-abandon-every-node")
             || groups.iter().any(|group| group.involves_node(node.node_id))
@@ -37,10 +40,32 @@ pub(super) fn check_absent_nodes(
             .filter(|node| node.mode != NodeMode::Removed && is_absent(node) && is_required(node))
             .map(|node| node.name.clone()),
     );
-    if groups.is_empty() || node_names.iter().all(|name| abandoned_names.contains(name)) {
-        return Ok(groups.len());
+    if node_names.iter().all(|name| abandoned_names.contains(name)) {
+        Ok(groups.len())
+    } else if !groups.is_empty() {
+        Err(RecoveryError::NoMajority { group_count: groups.len(), node_names })
+    } else if guard!("R22.rebuild-needs-confirmed-members") && !unconfirmed_names.is_empty() {
+        Err(RecoveryError::Unconfirmed { unconfirmed_names, absent_names: node_names })
+    } else {
+        Ok(0)
     }
-    Err(RecoveryError::NoMajority { group_count: groups.len(), node_names })
+}
+
+/// Lists the unconfirmed members of the groups that have a silent member. Such a machine can have been
+/// restored, and only the silent member would show what it has lost (R9).
+fn list_unconfirmed_nodes(survey: &Survey) -> BTreeSet<String> {
+    let get_name = |member: Member| Some(&survey.state.get_node(member.node_id)?.name);
+    let is_silent = |member| {
+        !survey.state.is_member_lost(member)
+            && get_name(member).is_some_and(|name| !survey.replying_names.contains(name))
+    };
+    (survey.groups.iter().map(|group| group.entry.members))
+        .filter(|members| members.iter().copied().any(is_silent))
+        .flatten()
+        .filter(|member| survey.connections.contains_key(member))
+        .filter(|member| !survey.confirmed_members.contains(member))
+        .filter_map(|member| get_name(member).cloned())
+        .collect()
 }
 
 /// Removes and revokes the abandoned nodes in `update`, a whole state, and returns their names. A node

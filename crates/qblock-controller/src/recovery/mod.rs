@@ -8,6 +8,8 @@ mod conflict;
 mod rebuild;
 mod survey;
 
+use std::collections::BTreeSet;
+
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{ClusterId, GroupId};
 use qblock_quorum::ControllersUnavailable;
@@ -36,6 +38,13 @@ pub enum RecoveryError {
         shell_words::join(.node_names)
     )]
     NoMajority { group_count: usize, node_names: Vec<String> },
+    #[error(
+        "the nodes {absent_names:?} do not reply or have lost their data, and rebooted members of their \
+         groups cannot tell whether their own machines were restored. Start the absent nodes, or run \
+         `qblock node confirm {} --yes` if those machines were not restored, and repeat the command",
+        shell_words::join(.unconfirmed_names)
+    )]
+    Unconfirmed { unconfirmed_names: BTreeSet<String>, absent_names: Vec<String> },
     #[error("--abandon names {name:?}, but the nodes' cluster map has no such node")]
     UnknownNode { name: String },
     #[error("node {name:?} replies and has its data; repeat the command without abandoning it")]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_protocol::message::session::{FetchState, Hello, PushState};
 use qblock_protocol::{
     ClusterState, GroupEntry, HistoryId, Member, Method, Revision, Role, StateUpdate,
@@ -30,6 +31,8 @@ pub(super) struct Survey {
     pub node_names: BTreeSet<String>,
     /// The nodes that replied, also with an empty state or that of another history.
     pub replying_names: BTreeSet<String>,
+    /// The members whose start is confirmed, so that their disks were not rolled back (R9).
+    pub confirmed_members: BTreeSet<Member>,
     /// A completed transfer of blocks, or a conflicting change, that only the backup knows of.
     pub unconfirmed_transfer: Option<String>,
     unregistered_connections: Vec<Connection>,
@@ -74,12 +77,15 @@ impl Survey {
             let reads = stream::iter(&unvisited).map(|address| read_node(network, address));
             let mut reads = reads.buffer_unordered(CONCURRENT_CALL_COUNT);
             while let Some(read) = reads.next().await {
-                let Some((name, member, connection, copy)) = read else { continue };
+                let Some(NodeCopy { name, member, is_confirmed, connection, copy }) = read else {
+                    continue;
+                };
                 replying_names.insert(name.clone());
                 if copy.groups.is_empty() {
                     continue;
                 }
                 let survey = surveys.entry(copy.history_id).or_default();
+                survey.confirmed_members.extend(member.filter(|_| is_confirmed));
                 // Two addresses can lead to one node, which must count once.
                 let is_new_name = survey.node_names.insert(name);
                 let is_new = match member {
@@ -168,22 +174,27 @@ impl Survey {
     }
 }
 
-/// Returns the node's name, member and copy, or `None` if the node is unreachable or has
-/// the member of another name than its certificate.
-async fn read_node(
-    network: &Rc<dyn Network>,
-    address: &str,
-) -> Option<(String, Option<Member>, Connection, StateUpdate)> {
+struct NodeCopy {
+    name: String,
+    member: Option<Member>,
+    is_confirmed: bool,
+    connection: Connection,
+    copy: StateUpdate,
+}
+
+/// Returns `None` if the node is unreachable, or has the member of another name than its certificate.
+async fn read_node(network: &Rc<dyn Network>, address: &str) -> Option<NodeCopy> {
     let connection = Connection::connect(network, address, Role::Node);
     let hello = call_node(&connection, &Hello::default()).await?;
     let member = hello.witness.map(|witness| witness.member);
     let name = connection.wait_until_connected().await.ok()?.name;
     let node_id = member.map(|member| member.node_id);
+    let is_confirmed = call_node(&connection, &GetNodeReport).await?.is_confirmed;
     let copy = call_node(&connection, &FetchState { known_revision: Revision::ZERO }).await?;
     let copy = copy.decode();
     let is_valid = copy.history_id == hello.history_id
         && copy.nodes.iter().all(|node| Some(node.node_id) != node_id || node.name == name);
-    is_valid.then_some((name, member, connection, copy))
+    is_valid.then_some(NodeCopy { name, member, is_confirmed, connection, copy })
 }
 
 async fn call_node<M: Method>(connection: &Connection, request: &M) -> Option<M::Reply> {

@@ -14,6 +14,7 @@ use qblock_protocol::message::control::{
     NodeDescription, NodeReport, PollSession, RegisterNode, RegisterNodeReply, ReportClaims,
     VolumeCommand,
 };
+use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_protocol::message::session::{
     FetchState, Hello, HelloReply, LogPosition, PushState, Witness,
 };
@@ -137,6 +138,10 @@ impl TestNode {
                 witness,
                 boot_id: 0,
                 history_id: cluster.state().history_id(),
+            })
+            .route::<GetNodeReport>(async |_, _| NodeReport {
+                is_confirmed: true,
+                ..Default::default()
             })
             .route::<FetchState>(async |cluster, request| {
                 cluster.sign_update(&cluster.state().create_update(request.known_revision))

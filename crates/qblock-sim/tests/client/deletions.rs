@@ -11,8 +11,8 @@ use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::sleep;
 
 use crate::support::{
-    BLOCK, assert_content, create_config, create_options, create_snapshot, get_error_kind,
-    measure_duration, open_as, run_on_three_nodes, run_scenario, write_data,
+    BLOCK, assert_content, create_config, create_options, create_snapshot, create_volume,
+    get_error_kind, measure_duration, open_as, run_on_three_nodes, run_scenario, write_data,
 };
 
 fn create_raft_options() -> ClusterOptions {
@@ -189,5 +189,32 @@ fn reports_removal_only_once_every_rebuild_would_find_it() {
         cluster.rebuild_controllers().await.unwrap();
         let state = cluster.borrow_state();
         assert_eq!(state.revocations().iter().count(), 2);
+    });
+}
+
+#[test]
+fn deletes_no_volume_that_only_restored_and_silent_members_have_stored() {
+    Cluster::run(create_raft_options(), async |cluster| {
+        create_volume(&cluster, "earlier", false).await;
+        sleep(Duration::from_secs(10)).await;
+        cluster.kill_process("node-2");
+        let image = cluster.take_machine_image("node-0");
+        create_volume(&cluster, "disk", false).await;
+        let volume = open_as(&cluster, "first", "disk").await;
+        let data = write_data(&volume, 0, BLOCK, 1).await;
+        volume.close().await;
+        isolate_processes(&cluster, &["first"]);
+        cluster.list_controller_names().iter().for_each(|name| cluster.wipe_controller(name));
+        cluster.kill_process("node-1");
+        cluster.restore_machine("node-0", &image);
+        ["node-0", "node-2"].iter().for_each(|name| cluster.start_process(name));
+
+        let error = cluster.rebuild_controllers().await.unwrap_err();
+
+        assert!(error.to_string().contains("node confirm node-0 --yes"), "error={error}");
+        cluster.start_process("node-1");
+        sleep(Duration::from_secs(10)).await;
+        cluster.rebuild_controllers().await.unwrap();
+        assert_content(&open_as(&cluster, "second", "disk").await, 0, &data).await;
     });
 }
