@@ -10,6 +10,7 @@ use openraft::type_config::alias::{LogIdOf, StoredMembershipOf};
 use openraft::{EntryPayload, StoredMembership};
 use qblock_encoding::positional;
 use qblock_migration::EarlierCatalog;
+use qblock_protocol::guard;
 use serde::{Deserialize, Serialize};
 
 use super::TypeConfig;
@@ -100,7 +101,9 @@ impl Catalog {
                 earlier.replay_command(&bytes).map_err(io::Error::other)?;
                 self.is_machine_outdated = true;
             }
-            LogRecord::Effect { base_index, .. } if base_index < self.change_index => {
+            LogRecord::Effect { base_index, .. }
+                if base_index < self.change_index && guard!("formats.voids-outdated-effect") =>
+            {
                 return Ok(false);
             }
             LogRecord::Effect { bytes, .. } => {

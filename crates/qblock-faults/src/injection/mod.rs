@@ -99,6 +99,7 @@ impl<'a> Injector<'a> {
             .await?;
         }
         self.workload.command_line.run_command("cluster up --detach").await?;
+        self.workload.command_line.run_command("volume unlock --all").await?;
         self.workload.recorder.count_events("upgrades", 1);
         self.workload.read_all_blocks(0).await
     }
