@@ -1,5 +1,7 @@
 # Group rebuild overrides a survivor's discard
 
+This describes the rebuild that guessed. [Losses](losses.md) have replaced it and its evidence: these blocks now give `EIO` until the operator accepts them.
+
 Found by an independent model-run test of b1461b5.
 
 ## Symptom

@@ -1,5 +1,7 @@
 # Group rebuild restores discarded blocks
 
+This describes the rebuild that guessed. [Losses](losses.md) have replaced it and its evidence: these blocks now give `EIO` until the operator accepts them.
+
 Found by an independent model-run test of 4b6a304. The [use of surplus copies](bug-group-rebuild-ignores-surplus-copies.md) caused it.
 
 ## Symptom

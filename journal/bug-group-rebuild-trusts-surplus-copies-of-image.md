@@ -1,5 +1,7 @@
 # A group rebuild trusts the unchecked surplus copies of an image
 
+This describes the rebuild that guessed. [Losses](losses.md) have replaced it and its evidence: these blocks now give `EIO` until the operator accepts them.
+
 Found by an independent model-run test of recovery. 0.2.0 has it too. It is open, and no fix was attempted.
 
 ## Symptom

@@ -1,5 +1,7 @@
 # Group rebuild trusts the earlier copies of an unfinished join
 
+This describes the rebuild that guessed. [Losses](losses.md) have replaced it and its evidence: these blocks now give `EIO` until the operator accepts them.
+
 Found by an independent model-run test of the recovery tools, on 68c7ea6a. 965defd passes it. The [use of a joining node's copies](bug-group-rebuild-ignores-joining-node.md) caused it.
 
 ## Symptom

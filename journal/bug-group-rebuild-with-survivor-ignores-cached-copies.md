@@ -1,5 +1,7 @@
 # Group rebuild with a survivor ignores cached copies
 
+This describes the rebuild that guessed. [Losses](losses.md) have replaced it and its evidence: these blocks now give `EIO` until the operator accepts them.
+
 Found by an independent model-run test of 1c94b33.
 
 ## Symptom

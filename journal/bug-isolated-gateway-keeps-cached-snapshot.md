@@ -20,7 +20,9 @@ That left a window: a gateway that was cut off directly before the rebuild serve
 This assumes that the gateway's monotonic clock runs, as it does in a paused process. Confirming every hit would need no clock, but would send
 each read of a golden image to its members.
 
+A suspended machine stops that clock, so the lease now counts `CLOCK_BOOTTIME`, and the rebuild also waits for every gateway to confirm the lost groups ([losses](losses.md)).
+
 ## Test
 
 `tests/bugs/clients/isolated_gateway_keeps_cached_snapshot.py`, which failed before the fix. With the partition directly before the rebuild, it failed
-before the lease and passed with it. CI covers that order with `confirms_cached_snapshot_block_after_rebuild_although_controllers_were_just_lost`.
+before the lease and passed with it. CI covers that order with `fails_read_of_cached_snapshot_block_after_forced_rebuild_although_controllers_were_just_lost`.

@@ -1,5 +1,7 @@
 # A surplus tombstone lets a group rebuild restore purged blocks
 
+This describes the rebuild that guessed. [Losses](losses.md) have replaced it and its evidence: these blocks now give `EIO` until the operator accepts them.
+
 Found by an independent model-run test of the recovery tools, on 50ce584f, and diagnosed on 68c7ea6a. 965defd has it too.
 
 ## Symptom

@@ -49,8 +49,13 @@ These held without a change: a revert or a new snapshot within a group's loss, s
 record is never a base; floors and resolutions, which change ballots but not versions; read copies, which are keyed by version; multi-attach; and a rebuild of the controllers, because each member that
 holds a candidate has stored the entry.
 
-An acceptance keeps the attach epoch, so that it fails no write in flight. The members therefore do not pass it on. In a test after a rebuild of the controllers, the gateway still gave `EIO`
-when the command had returned. The command now waits up to 10 s for the volume's users.
+`crates/qblock-sim/tests/client/loss_model.rs` then ran random writes, discards, snapshots, reverts, clones, flattens, purges and acceptances around two losses of two disks, against a model of the
+acknowledged content. 600 seeds found no further case. It has one client and no concurrent requests.
+
+An acceptance keeps the attach epoch, so that it fails no write in flight. The members therefore do not pass it on, and the command waits up to 10 s for the gateways. Directly after a rebuild of the controllers,
+a gateway still gave `EIO` when the command had returned, in 3 of 12 runs. Two guesses were wrong: that the wait was too short, and that the gateway's claim was missing. Each worker thread has its own session, and
+the first that had found the new leader answered for the whole gateway. The rebuild's confirmation had the same gap, which the lease had covered. Both now wait until the leader has listened for a session's timeout,
+and for every session that has not ended. 24 of 24 runs then passed.
 
 ## Costs
 
