@@ -247,7 +247,7 @@ impl<T> Votes<T> {
             Some(_) if !cluster.is_header_current(header) => Err(QuorumError::StateChanged),
             Some(error) if vote_count + self.count_requests() < QUORUM_SIZE => {
                 cluster.start_group_refresh(header.group_id);
-                Err(QuorumError::NoQuorum { group_id: header.group_id, source: error.clone() })
+                Err(QuorumError::from_failed_call(header.group_id, error.clone()))
             }
             _ => Ok(()),
         }

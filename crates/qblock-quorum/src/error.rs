@@ -59,6 +59,9 @@ pub enum QuorumError {
          node or a majority of the controllers"
     )]
     Uncertified { group_id: GroupId, source: CertificateError },
+    /// Every node refuses this process's role, so a repetition cannot succeed.
+    #[error("{0}; use the credentials of an administrator or a gateway")]
+    Denied(Refusal),
     /// The cached state has newer epochs now, so the operation can be repeated at once.
     #[error("the group epoch or attach epoch changed during the operation")]
     StateChanged,
@@ -77,4 +80,16 @@ pub enum QuorumError {
     NotFound(VolumeId),
     #[error("the controllers have not yet placed the groups")]
     NotInitialized,
+}
+
+impl QuorumError {
+    /// Returns the error of an operation that lacks a majority of `group_id` after the failure `source`.
+    pub fn from_failed_call(group_id: GroupId, source: CallError) -> Self {
+        match source {
+            CallError::Rpc(RpcError::Refused(refusal @ Refusal::PermissionDenied { .. })) => {
+                Self::Denied(refusal)
+            }
+            source => Self::NoQuorum { group_id, source },
+        }
+    }
 }

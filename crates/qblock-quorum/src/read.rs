@@ -133,6 +133,7 @@ impl Cluster {
             match self.read_in_context(&context, top_layer_id, queries).await {
                 Ok(blocks) => return Ok(StripeValue { volume: context.volume, blocks }),
                 Err(QuorumError::StateChanged) => {}
+                Err(error @ QuorumError::Denied(_)) => return Err(error),
                 Err(error) => {
                     let backoff = backoff
                         .get_or_insert_with(|| self.create_backoff(self.config.quorum_timeout));

@@ -184,7 +184,7 @@ impl Listing<'_> {
                 if is_retry {
                     cluster.start_group_refresh(group_id);
                 }
-                return Err(QuorumError::NoQuorum { group_id, source: last_error });
+                return Err(QuorumError::from_failed_call(group_id, last_error));
             };
             awaited_members.remove(&member);
             let is_refused = matches!(result, Err(CallError::Refused(_)));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use qblock_protocol::message::link::{
     AssignmentId, CheckLinks, GetLinkStatus, LinkAssignment, LinkStatus, ProcessName, ReportLinks,
 };
-use qblock_protocol::{Liveness, NodeEntry, NodeId, Role};
+use qblock_protocol::{Liveness, NodeEntry, NodeId, NodeMode, Role};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -119,6 +119,7 @@ impl Leader {
                     && self.measure_node_silence(node.node_id) < MAX_PROBED_SILENCE)
         };
         let nodes = (machine.cluster().iter_nodes())
+            .filter(|node| node.mode != NodeMode::Removed)
             .filter(|node| node.liveness == Liveness::Up || needs_probe(node))
             .map(|node| (Role::Node, &node.name, &node.address));
         let mut candidates: Vec<_> = (controllers.chain(nodes))

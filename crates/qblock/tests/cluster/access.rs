@@ -151,3 +151,14 @@ fn refuses_changes_to_all_roles_but_admin() {
     cluster.run("credentials issue admin operator --output operator");
     cluster.run("volume delete quickstart --yes --cluster operator");
 }
+
+#[test]
+fn reports_role_instead_of_missing_majority_when_monitor_exports_volume() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    cluster.run("credentials issue monitor viewer --output viewer");
+
+    cluster.assert_fails(
+        "volume export quickstart image.raw --cluster viewer",
+        "use the credentials of",
+    );
+}
