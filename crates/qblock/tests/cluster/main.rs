@@ -4,6 +4,7 @@
 
 mod access;
 mod administration;
+mod attachments;
 mod availability;
 mod backup;
 mod bad_input;
