@@ -241,6 +241,25 @@ async fn refuses_deletion_for_silent_gateway_but_not_for_stopped_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refuses_deletion_after_late_report_of_unknown_client_to_new_leader() {
+    run_test(async {
+        let (cluster, volume_id, _first, _second) = start_cluster().await;
+        let entry_revision = cluster.fetch_volume("disk").await.revision;
+        cluster.log.rotate_leader();
+        let report_late = async {
+            sleep(Duration::from_secs(3)).await;
+            let status = ClaimStatus::Opened { entry_revision };
+            cluster.create_session("gateway-2", 1).report_claim(volume_id, status).await.unwrap();
+        };
+
+        let (result, ()) = tokio::join!(cluster.change_volume("disk", DELETE), report_late);
+
+        assert!(matches!(result, Err(ControlError::VolumeOpen { .. })), "result={result:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletes_volume_of_revoked_id_although_other_gateway_is_silent() {
     run_test(async {
         let (cluster, _, _first, second) = start_cluster().await;

@@ -135,6 +135,11 @@ impl Claim {
         self.snapshot_name.is_none()
     }
 
+    /// Returns whether a client of this claim can try to write.
+    pub fn is_writable(&self) -> bool {
+        self.is_head() && !self.is_read_only
+    }
+
     /// Returns whether `session` may use and end the claim. All sessions of a gateway may.
     pub fn is_owned_by(&self, session: &Holder, is_gateway: bool) -> bool {
         self.is_gateway == is_gateway
@@ -293,9 +298,7 @@ impl VolumeEntry {
             return Err(AccessRefusal::Attached { name: name(), gateway_names });
         }
         let claim = (self.find_claim(claim_id))
-            .filter(|claim| {
-                claim.is_head() && !claim.is_read_only && claim.owner.name == client_name
-            })
+            .filter(|claim| claim.is_writable() && claim.owner.name == client_name)
             .ok_or_else(|| AccessRefusal::ClaimEnded { name: name() })?;
         self.check_claim_state(claim)?;
         if claim.is_gateway { self.check_gateway_permitted(client_name) } else { Ok(()) }
@@ -332,8 +335,9 @@ impl VolumeEntry {
     /// because that would displace another claim (W3).
     pub fn has_rival_claim(&self, claim_id: ClaimId) -> bool {
         !self.is_multi_attach
-            && (self.iter_head_claims())
-                .any(|claim| claim.claim_id != claim_id && !claim.state.is_stale())
+            && (self.iter_head_claims()).any(|claim| {
+                claim.claim_id != claim_id && claim.is_writable() && !claim.state.is_stale()
+            })
     }
 
     /// Returns the revision below which a connection of `writer_id` on `gateway_name` is outdated (W7).

@@ -114,7 +114,8 @@ fn list_source_names(volume: &VolumeEntry) -> BTreeSet<&String> {
             None => volume.attachments.iter().map(|it| &it.gateway_name).collect(),
         };
     }
-    let active_claims = || volume.iter_head_claims().filter(|claim| claim.state.is_active());
+    let active_claims =
+        || volume.claims.iter().filter(|claim| claim.is_writable() && claim.state.is_active());
     let names: BTreeSet<_> = active_claims()
         .filter(|claim| {
             claim.state == ClaimState::Writer || transfer_names.contains(&claim.owner.name)

@@ -50,7 +50,7 @@ impl StateMachine {
         let mut volume = volume.clone();
         let is_fenced = volume.holder.as_ref().is_some_and(|holder| *holder != request.holder);
         let exempt_name = update_transfer(&mut volume, &request, survey, is_fenced);
-        for claim in volume.claims.iter_mut().filter(|claim| claim.is_head()) {
+        for claim in volume.claims.iter_mut().filter(|claim| claim.is_writable()) {
             if request.writer_id == WriterId::Claim(claim.claim_id) {
                 (claim.state, claim.owner) = (ClaimState::Writer, request.holder.clone());
                 volume.is_used_by_id &= !is_gateway;

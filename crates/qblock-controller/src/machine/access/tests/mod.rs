@@ -112,6 +112,18 @@ fn displaces_every_other_claim_for_new_writer() {
 }
 
 #[test]
+fn takes_read_only_client_for_no_writer_or_source() {
+    assert_states(
+        "open reader; ",
+        &[
+            ("write reader !ClaimEnded; delete !VolumeOpen", "reader:reader"),
+            ("open a; write a", "a:writer reader:reader holder:a"),
+            ("open a; transfer b", "a:reader reader:reader a>b"),
+        ],
+    );
+}
+
+#[test]
 fn locks_claims_for_forced_revert_and_detach() {
     assert_states(
         "open a; open b; ",

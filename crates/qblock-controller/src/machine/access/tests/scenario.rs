@@ -24,7 +24,7 @@ pub struct Scenario {
     attachment_id: Option<AttachmentId>,
 }
 
-/// A gateway, or a Rust client if its name starts with `r`. It uses one export name.
+/// A gateway, or a Rust client if its name starts with `r`, of which `reader` is read-only. It uses one export name.
 #[derive(Clone, Default)]
 struct Client {
     session_id: u64,
@@ -157,7 +157,7 @@ impl Scenario {
                 history_id: None,
                 holder,
                 sequence: client.sequence,
-                is_read_only: false,
+                is_read_only: name == "reader",
                 is_gateway: false,
                 changes,
             };
