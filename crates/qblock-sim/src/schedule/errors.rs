@@ -142,10 +142,15 @@ impl ErrorChecker {
 
     /// With one faulty node, only the state of the catalog can justify a failed command.
     pub(super) fn check_command_error(&self, error: &AdminError) {
-        use ControlError::{HasClones, SnapshotNotFound, VolumeOpen};
+        use ControlError::{BeingDeleted, HasClones, SnapshotNotFound, VolumeOpen};
         let is_conflict = matches!(
             error,
-            AdminError::Refused(HasClones { .. } | SnapshotNotFound { .. } | VolumeOpen { .. })
+            AdminError::Refused(
+                BeingDeleted { .. }
+                    | HasClones { .. }
+                    | SnapshotNotFound { .. }
+                    | VolumeOpen { .. }
+            )
         );
         assert!(
             is_conflict || !self.schedule.is_always_available,
