@@ -98,6 +98,7 @@ fn convert_volume(volume: &VolumeEntry, guests: &mut Guests) -> live::VolumeEntr
         loss_change_count: volume.group_rebuild_count,
         creation_id: volume.creation_id,
         writer_revision: volume.revision,
+        writer_epoch: volume.writer_epoch,
         ..live::VolumeEntry::default()
     };
     // No gateway exports an incomplete volume.

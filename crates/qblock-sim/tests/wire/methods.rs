@@ -67,9 +67,9 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     session: StoreFence;
     control: AddBlockLoss, ListOutdatedClients,
         ListCandidates, BeginChanges, RecordOutcomes,
-        RaiseEpochs, ReportResolved, PollSession, Detach, RenewAttachment, DeclineRelease,
-        FenceSilentHolder, RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild,
-        FetchStoredDeletions;
+        RaiseEpochs, ReportResolved, ReportClaims, AttachWriter, PollSession,
+        Detach, RenewAttachment, DeclineRelease, FenceSilentHolder, ReportConnections, RenewSession,
+        PrepareRebuild, RestoreState, RemoveController, BeginRebuild;
     upgrade: GetUpgradeStatus, FinalizeUpgrade;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows, CountFreeRows;

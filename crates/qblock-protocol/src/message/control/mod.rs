@@ -44,15 +44,13 @@ pub use self::pool::{ListPools, PoolStatus};
 pub use self::process::{
     GatewayReport, ListProcesses, ProcessReport, ProcessStatus, ReportProcess, VolumeTraffic,
 };
-pub use self::recovery::{
-    BeginRebuild, FetchStoredDeletions, PrepareRebuild, RemoveController, RestoreState,
-};
+pub use self::recovery::{BeginRebuild, PrepareRebuild, RemoveController, RestoreState};
 pub use self::status::{
     ClusterStatus, ControllerInfo, ControllerList, GetStatus, Hold, ListControllers, NodeStatus,
     ProbeControllerDisk, SpaceRates,
 };
 use super::session::LeaderReply;
-use crate::{DeletedVolumes, Revision, SignedUpdate, StateUpdate, define_methods};
+use crate::{Revision, SignedUpdate, StateUpdate, define_methods};
 
 define_methods! {
     100: FetchLatestState => ControlReply<SignedUpdate>, [Admin, Node, Gateway, Monitor];
@@ -89,7 +87,6 @@ define_methods! {
     141: RestoreState => ControlReply<()>, [Admin];
     142: RemoveController => ControlReply<()>, [Admin];
     143: BeginRebuild => ControlReply<Revision>, [Admin];
-    144: FetchStoredDeletions => ControlReply<Option<DeletedVolumes>>, [Node];
 }
 
 /// Longest time for which the leader lets a request wait for another process, excluding the time

@@ -25,10 +25,6 @@ pub struct BeginRebuild {
     pub highest_revision: Revision,
 }
 
-/// Returns the deleted volumes if every unforced rebuild will find them, and otherwise nothing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchStoredDeletions;
-
 /// Gives controllers that are empty or have lost state the result of the latest rebuild.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreState {
