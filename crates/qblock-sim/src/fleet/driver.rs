@@ -10,16 +10,16 @@ use qblock_nbd::ListenerKind;
 use qblock_protocol::message::control::{PollSession, VolumeCommand};
 use qblock_protocol::{ClaimState, ClusterState, Revision};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::faults::RECOVERY_DURATION;
 use super::operator::IMAGE_COUNT;
 use super::schedule::{Action, Step};
 use super::{
-    BLOCK_COUNT, ClientKind, Connection, DEAD_CLIENT_TIMEOUT, Fleet, GATEWAY_COUNT, Guest, Naming,
-    StreamEnd, VOLUME_NAME, format_gateway_name,
+    BLOCK_COUNT, ClientKind, Connection, DEAD_CLIENT_TIMEOUT, Fleet, GATEWAY_COUNT, Guest,
+    NODE_COUNT, Naming, StreamEnd, VOLUME_NAME, format_gateway_name,
 };
-use crate::{RuleAction, wait_until};
+use crate::{Message, NetworkConditions, RuleAction, wait_until};
 
 /// The number of guests that can run at once.
 pub(super) const SLOT_COUNT: usize = 3;
@@ -113,7 +113,12 @@ impl Driver {
             if self.run_step(*step).await.is_some() {
                 self.fleet.cluster().increment_counter(&format!("steps.{:?}", step.action));
             }
-            sleep(step.delay).await;
+            let trigger = step.trigger;
+            let is_trigger =
+                move |message: &Message| trigger.is_some() && message.get_kind() == trigger;
+            let _ =
+                timeout(step.delay, self.fleet.cluster().network().wait_for_message(is_trigger))
+                    .await;
         }
         self.check_recovery().await;
     }
@@ -186,6 +191,7 @@ impl Driver {
             | Action::ReplaceVolume
             | Action::ReplaceSnapshot
             | Action::Resize
+            | Action::LimitRequestRate
             | Action::DetachByForce
             | Action::Unlock
             | Action::RebuildControllers => self.change_volume(step).await?,
@@ -235,9 +241,14 @@ impl Driver {
                 }
             }
             Action::ToggleControllers if fleet.0.faults.borrow().has_controller_outage() => {
-                fleet.restore_controllers();
+                fleet.restore_cluster();
             }
-            Action::ToggleControllers | Action::ChangeLeader if self.is_rebuilding.get() => {
+            Action::ToggleControllers
+            | Action::ChangeLeader
+            | Action::DegradeNetwork
+            | Action::StopNode
+                if self.is_rebuilding.get() =>
+            {
                 return None;
             }
             Action::ToggleControllers => fleet.stop_controllers(),
@@ -245,6 +256,14 @@ impl Driver {
                 fleet.isolate_leader()
             }
             Action::ChangeLeader => fleet.restart_leader(),
+            Action::DegradeNetwork => fleet.degrade_network(NetworkConditions {
+                latency_milliseconds: 1..=if step.has_bit(0) { 30 } else { 2 },
+                loss_probability: if step.has_bit(1) { 0.03 } else { 0.0 },
+                duplication_probability: 0.1,
+                delay_probability: if step.has_bit(2) { 0.2 } else { 0.03 },
+                max_delay: Duration::from_millis(if step.has_bit(3) { 6000 } else { 100 }),
+            }),
+            Action::StopNode => fleet.stop_node(usize::from(step.variant) % NODE_COUNT),
             Action::RemoveFaults => fleet.remove_faults(),
             action => unreachable!("action={action:?} is no fault"),
         }
@@ -426,8 +445,10 @@ impl Driver {
         }
         self.run_operator(async move |driver| {
             let start_time = Instant::now();
-            let result =
-                driver.fleet.transfer_volume(Some(guest.gateway_index()), destination_index).await;
+            // An operator omits `--from` if only one guest exists.
+            let source_index =
+                Some(guest.gateway_index()).filter(|_| !driver.is_fault_free() || step.has_bit(6));
+            let result = driver.fleet.transfer_volume(source_index, destination_index).await;
             if let Err(error @ AdminError::Refused(_)) = &result {
                 assert!(
                     !driver.fleet.is_rightful(&guest)
@@ -521,6 +542,16 @@ impl Driver {
                     let size_bytes =
                         fleet.find_entry().map_or(0, |entry| entry.size_bytes) + (1 << 20);
                     fleet.run_command(VolumeCommand::Resize { size_bytes }).await
+                }
+                Action::LimitRequestRate => {
+                    let max_iops = Some(u64::from(!step.variant.is_multiple_of(4)));
+                    fleet
+                        .run_command(VolumeCommand::Set {
+                            max_iops,
+                            max_bandwidth: None,
+                            pool: None,
+                        })
+                        .await
                 }
                 Action::DetachByForce => {
                     fleet.detach_volume(step.has_bit(0).then_some(step.gateway_index), true).await

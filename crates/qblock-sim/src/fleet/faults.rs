@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::guest::to_block_index;
 use super::{BLOCK_COUNT, Fleet, GATEWAY_COUNT, format_gateway_name};
-use crate::{Message, RuleAction, RuleId};
+use crate::{Message, NetworkConditions, RuleAction, RuleId};
 
 /// Time after a fault's end until its gateway has surely noticed its failed calls and reconnected.
 pub(super) const RECOVERY_DURATION: Duration = Duration::from_secs(20);
@@ -21,13 +21,15 @@ enum FaultKind {
     ControllerPartition(RuleId),
     /// The gateway can still reach the leader, at least at times.
     MessageLoss(RuleId),
+    DegradedNetwork,
+    NodeOutage(usize),
     /// An event without a duration, such as a change of leader.
     Interruption,
 }
 
 struct Fault {
     kind: FaultKind,
-    /// `None` for a fault of the controllers, which affects every gateway.
+    /// `None` for a fault of the controllers, the nodes or the network, which affects every gateway.
     gateway_index: Option<usize>,
     start_time: Instant,
     end_time: Option<Instant>,
@@ -52,8 +54,13 @@ impl Faults {
     /// Returns whether the gateway could exchange messages with a leader at some time since `time`.
     pub fn was_responsive_since(&self, gateway_index: usize, time: Instant) -> bool {
         !self.iter_faults(gateway_index).any(|fault| {
-            !matches!(fault.kind, FaultKind::MessageLoss(_))
-                && fault.start_time < time
+            matches!(
+                fault.kind,
+                FaultKind::Pause
+                    | FaultKind::Stop
+                    | FaultKind::ControllerOutage
+                    | FaultKind::ControllerPartition(_)
+            ) && fault.start_time < time
                 && fault.end_time.is_none()
         })
     }
@@ -77,7 +84,7 @@ impl Fleet {
         self.0.faults.borrow_mut().0.push(Fault { kind, gateway_index, start_time, end_time });
     }
 
-    /// Ends the active faults of the gateway, or of the controllers, for which `is_selected` holds.
+    /// Ends the active faults of the gateway, or of the cluster, for which `is_selected` holds.
     fn end_faults(&self, gateway_index: Option<usize>, is_selected: impl Fn(FaultKind) -> bool) {
         let cluster = &self.0.cluster;
         for fault in &mut self.0.faults.borrow_mut().0 {
@@ -92,6 +99,12 @@ impl Fleet {
             let name = gateway_index.map(format_gateway_name).unwrap_or_default();
             match fault.kind {
                 FaultKind::Pause => cluster.resume_process(&name),
+                FaultKind::DegradedNetwork => {
+                    cluster.network().set_conditions(NetworkConditions::default())
+                }
+                FaultKind::NodeOutage(node_index) => {
+                    cluster.start_process(&format!("node-{node_index}"))
+                }
                 FaultKind::Stop => cluster.start_process(&name),
                 FaultKind::ControllerOutage | FaultKind::Interruption => {
                     cluster
@@ -111,14 +124,14 @@ impl Fleet {
         self.end_faults(Some(gateway_index), |_| true);
     }
 
-    /// Starts the controllers, and ends the partitions between them.
-    pub fn restore_controllers(&self) {
+    /// Ends the faults of the controllers, the nodes and the network.
+    pub fn restore_cluster(&self) {
         self.end_faults(None, |_| true);
     }
 
-    /// Ends the faults of all gateways and controllers. A stalled connection stays stalled.
+    /// Ends all faults. A stalled connection stays stalled.
     pub fn remove_faults(&self) {
-        self.restore_controllers();
+        self.restore_cluster();
         (0..GATEWAY_COUNT).for_each(|gateway_index| self.restore_gateway(gateway_index));
     }
 
@@ -236,6 +249,16 @@ impl Fleet {
         self.record_fault(FaultKind::MessageLoss(rule_id), Some(gateway_index));
     }
 
+    pub fn degrade_network(&self, conditions: NetworkConditions) {
+        self.record_fault(FaultKind::DegradedNetwork, None);
+        self.0.cluster.network().set_conditions(conditions);
+    }
+
+    pub fn stop_node(&self, node_index: usize) {
+        self.record_fault(FaultKind::NodeOutage(node_index), None);
+        self.0.cluster.kill_process(&format!("node-{node_index}"));
+    }
+
     pub fn stop_controllers(&self) {
         self.record_fault(FaultKind::ControllerOutage, None);
         let cluster = &self.0.cluster;
@@ -263,7 +286,7 @@ impl Fleet {
 
     /// Replaces all controllers by empty ones, and rebuilds them from the nodes.
     pub async fn rebuild_controllers(&self) {
-        self.restore_controllers();
+        self.restore_cluster();
         self.record_fault(FaultKind::Interruption, None);
         self.0.cluster.rebuild_controllers().await.expect("every node is reachable");
         self.record_fault(FaultKind::Interruption, None);

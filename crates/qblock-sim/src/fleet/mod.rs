@@ -43,6 +43,7 @@ use crate::{Cluster, ClusterOptions, Failure, Report};
 
 pub const VOLUME_NAME: &str = "disk";
 pub const GATEWAY_COUNT: usize = 3;
+pub const NODE_COUNT: usize = 5;
 /// A guest uses the blocks below this number.
 pub const BLOCK_COUNT: usize = 2;
 
@@ -118,8 +119,8 @@ impl Fleet {
     ) -> Result<Report, Failure> {
         let cluster_options = ClusterOptions {
             seed: options.seed,
-            node_slot_counts: vec![200; 5],
-            rack_count: 5,
+            node_slot_counts: vec![200; NODE_COUNT],
+            rack_count: NODE_COUNT,
             group_count: 4,
             gateway_count: GATEWAY_COUNT,
             uses_raft: options.uses_raft,

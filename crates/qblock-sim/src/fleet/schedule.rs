@@ -3,6 +3,12 @@
 use std::time::Duration;
 
 use qblock_nbd::ListenerKind;
+use qblock_protocol::Method;
+use qblock_protocol::message::block::Accept;
+use qblock_protocol::message::control::{
+    Administer, AttachWriter, FetchLatestState, ReportClaims, ReportConnections,
+};
+use qblock_protocol::message::session::PushSignedState;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -17,8 +23,21 @@ pub const FIRST_FLEET_SEED: u64 = 3_000_000_000;
 const STEP_COUNT: usize = 70;
 /// Time in which a request or command without faults completes.
 const SETTLE_DELAY: Duration = Duration::from_millis(200);
-/// Time after which the leader takes a gateway for silent, and a guest can have replaced its guest.
+/// Time after which the leader takes a gateway for silent, and a failover is complete.
 const FAILOVER_DELAY: Duration = Duration::from_secs(6);
+
+/// The methods at whose messages the next step can start.
+const TRIGGER_METHOD_IDS: &[u16] = &[
+    Accept::ID,
+    Administer::ID,
+    AttachWriter::ID,
+    AttachWriter::ID,
+    FetchLatestState::ID,
+    PushSignedState::ID,
+    ReportClaims::ID,
+    ReportClaims::ID,
+    ReportConnections::ID,
+];
 
 /// An action has no effect if it is impossible, or would break a condition of the guarantee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +74,11 @@ pub(super) enum Action {
     RebootHost,
     ToggleControllers,
     ChangeLeader,
+    /// Loss, delay, reordering and duplication of all messages.
+    DegradeNetwork,
+    StopNode,
+    /// Makes requests wait in the gateway.
+    LimitRequestRate,
     RemoveFaults,
     DetachByForce,
     Unlock,
@@ -96,101 +120,88 @@ const FAULT_ACTIONS: &[(Action, u32)] = &[
     (Action::RebootHost, 1),
     (Action::ToggleControllers, 2),
     (Action::ChangeLeader, 1),
+    (Action::DegradeNetwork, 2),
+    (Action::StopNode, 1),
+    (Action::LimitRequestRate, 1),
     (Action::RemoveFaults, 2),
     (Action::DetachByForce, 1),
     (Action::Unlock, 2),
-    (Action::RebuildControllers, 1),
+    (Action::RebuildControllers, 3),
 ];
 
 /// Sequences of actions, slots and gateways that independent draws rarely give. Schedules mutate them.
+#[rustfmt::skip]
 const BASE_SEQUENCES: &[&[(Action, usize, usize)]] = {
     use Action::{
         AbandonConnection, BlockControllers, CloseAtProxy, FinishMigration, KillGuest,
-        PauseGateway, RemoveFaults, ReplaceVolume, RestartGateway, ResumeConnection, Revert,
+        PauseGateway, Read, RebuildControllers, RemoveFaults, ReplaceVolume, RestartGateway, ResumeConnection, Revert,
         ShutDownGuest, StartMigration, StartQemu, Unlock, Write, WriteIntoStall,
     };
     &[
         // A dead guest's write waits in a proxy, and its successor migrates away, writes and returns.
         &[
-            (StartQemu, 0, 0),
-            (WriteIntoStall, 0, 0),
-            (KillGuest, 0, 0),
-            (StartQemu, 0, 0),
-            (StartMigration, 0, 1),
-            (FinishMigration, 0, 0),
-            (Write, 0, 0),
-            (StartMigration, 0, 0),
-            (ResumeConnection, 0, 0),
-            (FinishMigration, 0, 0),
-            (Write, 0, 0),
+            (StartQemu, 0, 0), (WriteIntoStall, 0, 0), (KillGuest, 0, 0), (StartQemu, 0, 0),
+            (StartMigration, 0, 1), (FinishMigration, 0, 0), (Write, 0, 0), (StartMigration, 0, 0),
+            (ResumeConnection, 0, 0), (FinishMigration, 0, 0), (Write, 0, 0),
         ],
         // The original of a resent write arrives after the next write.
         &[
-            (StartQemu, 0, 0),
-            (WriteIntoStall, 0, 0),
-            (AbandonConnection, 0, 0),
-            (Write, 0, 0),
+            (StartQemu, 0, 0), (WriteIntoStall, 0, 0), (AbandonConnection, 0, 0), (Write, 0, 0),
             (ResumeConnection, 0, 0),
         ],
         // An idle guest loses its connection, and outlives its replacement.
         &[
-            (StartQemu, 0, 0),
-            (Write, 0, 0),
-            (CloseAtProxy, 0, 0),
-            (StartQemu, 1, 1),
-            (Write, 1, 0),
-            (ShutDownGuest, 1, 0),
-            (RestartGateway, 0, 0),
-            (Write, 0, 0),
+            (StartQemu, 0, 0), (Write, 0, 0), (CloseAtProxy, 0, 0), (StartQemu, 1, 1),
+            (Write, 1, 0), (ShutDownGuest, 1, 0), (RestartGateway, 0, 0), (Write, 0, 0),
         ],
         // A guest starts without a leader, and its gateway restarts.
         &[
-            (BlockControllers, 0, 0),
-            (StartQemu, 0, 0),
-            (RestartGateway, 0, 0),
-            (StartQemu, 1, 1),
-            (Write, 1, 0),
-            (ShutDownGuest, 1, 0),
-            (RemoveFaults, 0, 0),
-            (Write, 0, 0),
+            (BlockControllers, 0, 0), (StartQemu, 0, 0), (RestartGateway, 0, 0), (StartQemu, 1, 1),
+            (Write, 1, 0), (ShutDownGuest, 1, 0), (RemoveFaults, 0, 0), (Write, 0, 0),
         ],
         // A write waits in a paused gateway during a failover and an unlock.
         &[
-            (StartQemu, 0, 0),
-            (Write, 0, 0),
-            (PauseGateway, 0, 0),
-            (Write, 0, 0),
-            (StartQemu, 1, 1),
-            (Write, 1, 0),
-            (ShutDownGuest, 1, 0),
-            (Unlock, 0, 0),
+            (StartQemu, 0, 0), (Write, 0, 0), (PauseGateway, 0, 0), (Write, 0, 0),
+            (StartQemu, 1, 1), (Write, 1, 0), (ShutDownGuest, 1, 0), (Unlock, 0, 0),
             (RemoveFaults, 0, 0),
         ],
         // A guest is cut off during a revert and the reuse of its volume's name.
         &[
-            (StartQemu, 0, 0),
-            (Write, 0, 0),
-            (CloseAtProxy, 0, 0),
-            (Revert, 0, 0),
-            (Write, 0, 0),
+            (StartQemu, 0, 0), (Write, 0, 0), (CloseAtProxy, 0, 0), (Revert, 0, 0), (Write, 0, 0),
+            (RestartGateway, 0, 0), (ReplaceVolume, 0, 0), (Write, 0, 0),
+        ],
+        // A guest's gateway is silent while the controllers are rebuilt and the guest is replaced.
+        &[
+            (StartQemu, 0, 0), (PauseGateway, 0, 0), (RebuildControllers, 0, 0), (StartQemu, 1, 1),
+            (Write, 1, 0), (ShutDownGuest, 1, 0), (RebuildControllers, 0, 0),
             (RestartGateway, 0, 0),
-            (ReplaceVolume, 0, 0),
-            (Write, 0, 0),
+        ],
+        // A guest restarts under the attach epoch of its predecessor, beside a guest that has only read.
+        &[
+            (StartQemu, 0, 0), (Write, 0, 0), (StartQemu, 1, 1), (ShutDownGuest, 0, 0),
+            (StartQemu, 0, 0), (Write, 0, 0), (RebuildControllers, 0, 0), (ShutDownGuest, 0, 0),
+            (Write, 1, 0),
+        ],
+        // A migrated guest hangs before its first write, and is replaced on the source.
+        &[
+            (StartQemu, 0, 0), (Write, 0, 0), (StartMigration, 0, 1), (FinishMigration, 0, 0),
+            (StartQemu, 1, 0), (Write, 1, 0), (Write, 0, 0),
+        ],
+        // A guest migrates to a gateway that has an older guest.
+        &[
+            (StartQemu, 1, 1), (StartQemu, 0, 0), (StartMigration, 0, 1), (Write, 0, 0),
+            (Write, 1, 0),
+        ],
+        // A guest starts without a leader beside a writer.
+        &[
+            (StartQemu, 0, 0), (Write, 0, 0), (BlockControllers, 0, 1), (StartQemu, 1, 1),
+            (Read, 1, 0), (Write, 0, 0), (ShutDownGuest, 0, 0), (RemoveFaults, 0, 0), (Write, 1, 0),
         ],
         // A failover interrupts a migration.
         &[
-            (StartQemu, 0, 0),
-            (Write, 0, 0),
-            (StartMigration, 0, 1),
-            (RestartGateway, 0, 0),
-            (Write, 0, 0),
-            (FinishMigration, 0, 0),
-            (PauseGateway, 0, 1),
-            (StartQemu, 1, 0),
-            (Write, 1, 0),
-            (ShutDownGuest, 1, 0),
-            (RemoveFaults, 0, 0),
-            (Write, 0, 0),
+            (StartQemu, 0, 0), (Write, 0, 0), (StartMigration, 0, 1), (RestartGateway, 0, 0),
+            (Write, 0, 0), (FinishMigration, 0, 0), (PauseGateway, 0, 1), (StartQemu, 1, 0),
+            (Write, 1, 0), (ShutDownGuest, 1, 0), (RemoveFaults, 0, 0), (Write, 0, 0),
         ],
     ]
 };
@@ -205,6 +216,8 @@ pub(super) struct Step {
     pub variant: u8,
     /// Time until the next step. What this one has started continues meanwhile.
     pub delay: Duration,
+    /// A method, and whether its reply is meant. Such a message ends the delay.
+    pub trigger: Option<(u16, bool)>,
 }
 
 #[derive(Clone, Debug)]
@@ -228,9 +241,10 @@ fn draw_step(rng: &mut SmallRng, actions: &[(Action, u32)], slot_count: usize) -
         90..99 => FAILOVER_DELAY,
         _ => draw_duration(rng, Duration::from_secs(70)).max(FAILOVER_DELAY),
     };
+    let trigger = rng.random_bool(0.25).then(|| (pick_item(rng, TRIGGER_METHOD_IDS), rng.random()));
     let (slot_index, gateway_index) =
         (rng.random_range(0..slot_count), rng.random_range(0..GATEWAY_COUNT));
-    Step { action, slot_index, gateway_index, variant: rng.random(), delay }
+    Step { action, slot_index, gateway_index, variant: rng.random(), delay, trigger }
 }
 
 /// A few actions at a time reach deeper states than a mix of all of them.
@@ -261,11 +275,14 @@ fn mutate_sequence(
     for &(action, slot_index, gateway_index) in pick_item(rng, BASE_SEQUENCES) {
         let action = if action == Action::StartQemu { start_action } else { action };
         let mut step = Step { action, slot_index, gateway_index, ..draw_step(rng, actions, 1) };
-        if rng.random_bool(0.9) {
-            step.delay = if action == start_action || action == Action::Write {
-                FAILOVER_DELAY
-            } else {
-                SETTLE_DELAY
+        if rng.random_bool(0.85) {
+            step.trigger = None;
+            step.delay = match action {
+                Action::RebuildControllers | Action::Revert | Action::ReplaceVolume => {
+                    FAILOVER_DELAY * 2
+                }
+                _ if action == start_action => FAILOVER_DELAY,
+                _ => pick_item(rng, &[SETTLE_DELAY, FAILOVER_DELAY]),
             };
         }
         steps.push(step);
@@ -280,7 +297,7 @@ impl FleetSchedule {
     pub fn generate(seed: u64) -> Self {
         let rng = &mut SmallRng::seed_from_u64(!seed);
         let is_fault_free = rng.random_bool(0.15);
-        let options = FleetOptions {
+        let mut options = FleetOptions {
             seed,
             naming: pick_item(rng, &[Naming::BareName, Naming::BareName, Naming::Id]),
             listener_kind: pick_item(
@@ -288,7 +305,7 @@ impl FleetSchedule {
                 &[ListenerKind::Unix, ListenerKind::Loopback, ListenerKind::Remote],
             ),
             is_multi_attach: !is_fault_free && rng.random_bool(0.08),
-            uses_raft: rng.random_bool(0.25),
+            uses_raft: rng.random_bool(0.1),
             is_fault_free,
         };
         let start_action = match options.naming {
@@ -301,6 +318,8 @@ impl FleetSchedule {
             true => mutate_sequence(rng, &actions, start_action),
             false => draw_steps(rng, actions, start_action),
         };
+        let has_rebuild = steps.iter().any(|step| step.action == Action::RebuildControllers);
+        options.uses_raft |= has_rebuild && rng.random_bool(0.3);
         Self { options, steps }
     }
 

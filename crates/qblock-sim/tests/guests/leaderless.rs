@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use qblock_client::{ClaimStore, ClientConfig, StoredClaim};
-use qblock_sim::fleet::{ClientKind, Fleet, ListenerKind, Naming, StreamEnd, VOLUME_NAME};
+use qblock_sim::fleet::{
+    ClientKind, Fleet, FleetOptions, ListenerKind, Naming, StreamEnd, VOLUME_NAME,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
@@ -346,4 +348,35 @@ fn refuses_deletion_while_another_worker_of_gateway_has_unreported_claim() {
         has_unreported_claims.set(false);
         fleet.replace_volume(false).await.unwrap();
     });
+}
+
+/// Empty controllers learn only from a node that they have lost a catalog.
+#[test]
+fn keeps_claim_that_empty_controllers_have_received() {
+    Fleet::run(
+        FleetOptions { uses_raft: true, ..FleetOptions::new(Naming::BareName) },
+        async |fleet| {
+            let cluster = fleet.cluster();
+            cluster.list_controller_names().iter().for_each(|name| cluster.wipe_controller(name));
+            let guest = start_bare_guest(fleet, 0).await;
+            let rule_id = cluster.network().add_rule(RuleAction::Drop, |message| {
+                [&message.sender, &message.receiver].iter().any(|name| name.starts_with("node"))
+                    && [&message.sender, &message.receiver]
+                        .iter()
+                        .any(|name| name.starts_with("controller"))
+            });
+            cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+            sleep(SHORT_DELAY).await;
+            // This open makes the gateway report at once.
+            fleet.inspect_export(0).await.unwrap();
+            sleep(LONG_DELAY).await;
+            cluster.network().remove_rule(rule_id);
+            fleet.rebuild_controllers().await;
+            run_replacement(fleet, 1).await;
+
+            guest.get_connection().close_at_proxy(StreamEnd::Close);
+
+            assert_write_refused(&guest).await;
+        },
+    );
 }
