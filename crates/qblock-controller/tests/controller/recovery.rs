@@ -7,8 +7,8 @@ use qblock_controller::{
     Backup, DecodeError, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
 };
 use qblock_protocol::message::control::{
-    AdminCommand, BeginRebuild, ControlError, NodeCommand, PoolCommand, RestoreState, Setting,
-    VolumeCommand,
+    AdminCommand, BeginRebuild, ControlError, Heartbeat, NodeCommand, PoolCommand, RestoreState,
+    Setting, VolumeCommand,
 };
 use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{
@@ -456,6 +456,47 @@ async fn deletes_volume_that_only_abandoned_nodes_know_and_refuses_them() {
         let heartbeat = node.create_heartbeat(LogPosition::default());
         let error = node.peer.cluster.call_controller(&heartbeat).await.unwrap_err();
         assert!(error.refusal.is_some(), "error={error}");
+    })
+    .await;
+}
+
+/// A rebuild that finds no volume records no deleted identifiers, like a forced one of format 3.
+#[tokio::test(start_paused = true)]
+async fn adopts_latest_entry_of_omitted_volume_once_two_members_have_reported() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        for node in &mut cluster.nodes {
+            node.stop_tasks().await;
+        }
+        let volume_id = cluster.create_volume("disk").await;
+        let first = VolumeEntry::clone(&*cluster.fetch_volume("disk").await);
+        let second =
+            VolumeEntry { revision: first.revision.next(), size_bytes: 512, ..first.clone() };
+        cluster.replace_with_empty_controllers().await;
+        cluster.nodes.iter_mut().for_each(TestNode::start_tasks);
+        run_rebuild(&cluster, RebuildOptions::default()).await.unwrap();
+        let listed_id = cluster.create_volume("disk").await;
+        for node in &mut cluster.nodes {
+            node.stop_tasks().await;
+        }
+        cluster.log.rotate_leader();
+        let mut adopted_volumes = Vec::new();
+
+        for (node, volume) in cluster.nodes.iter().zip([&first, &second]) {
+            let heartbeat = Heartbeat {
+                known_revision: cluster.log.borrow_state().revision(),
+                omitted_volumes: vec![volume.clone()],
+                ..node.create_heartbeat(LogPosition::default())
+            };
+            node.peer.call_leader(&heartbeat).await.unwrap();
+            sleep(Duration::from_secs(10)).await;
+            adopted_volumes.push(cluster.log.borrow_state().get_volume(volume_id).cloned());
+        }
+
+        let [None, Some(volume)] = &adopted_volumes[..] else { panic!("{adopted_volumes:?}") };
+        assert_eq!((&*volume.name, volume.size_bytes), ("disk.1", 512));
+        assert!(volume.unclean_epoch > Some(second.attach_epoch), "volume={volume:?}");
+        assert_eq!(cluster.fetch_volume("disk").await.volume_id, listed_id);
     })
     .await;
 }
