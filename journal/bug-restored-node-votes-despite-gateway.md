@@ -106,3 +106,7 @@ An independent model-run review of the later additions upheld the loss after a p
 cannot tell stalled controllers from absent ones. It did not uphold the loss after B's replacement. If B returns, it still has the durable mark, and could compare that
 record with the members' before it treats its copy as surplus. The read that precedes its witnesses is open for the cost of a round trip. `tests/bugs/disks/restored_node_loses_patched_block.py`
 is an expected failure for the loss after a patch. None shows the other two.
+
+## Result
+
+The old read was unavoidable only while every start had to vote. A rebooted node now [waits until it is confirmed](confirming-a-start.md), and all these scripts pass.

@@ -92,7 +92,12 @@ fn keeps_pool_full_while_node_is_down_and_leader_changes() {
 
 /// Most groups are empty, so no node's size is in proportion to its number of groups.
 fn check_usage_during_restarts(unpooled_stripe_count: u64, is_restart_delayed: bool) {
-    let options = ClusterOptions { group_count: 64, ..create_options(&[400; 6]) };
+    let options = ClusterOptions {
+        group_count: 64,
+        // Beside other data, the usage is inexact while a heartbeat reports a group that is moving.
+        configure_node: |config, _| config.membership.rebalance_delay = Duration::from_secs(3600),
+        ..create_options(&[400; 6])
+    };
     run_scenario(options, create_config("first"), async |cluster, client, volume| {
         create_volume(cluster, "unpooled", false).await;
         let unpooled = client.open_volume("unpooled").await.unwrap();
