@@ -1,6 +1,6 @@
 //! Every version must open the data directories that earlier releases wrote.
 //!
-//! `scripts/generate-*fixture` write the archives. Add one for each new format, and never replace
+//! `scripts/generate-fixtures` writes the archives. Add them for each new format, and never replace
 //! one that a release wrote.
 
 use std::fs;
@@ -110,6 +110,11 @@ fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_form
     check_cluster_with_pool_and_lock("cluster-v3.tar.gz");
 }
 
+#[test]
+fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_format_version_4() {
+    check_cluster_with_pool_and_lock("cluster-v4.tar.gz");
+}
+
 fn check_cluster_with_pool_and_lock(archive_name: &str) {
     let cluster = start_stored_cluster(archive_name);
 
@@ -139,6 +144,11 @@ fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_release_
 #[test]
 fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_format_version_3() {
     check_killed_full_cluster("full-cluster-v3.tar.gz");
+}
+
+#[test]
+fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_format_version_4() {
+    check_killed_full_cluster("full-cluster-v4.tar.gz");
 }
 
 #[test]
@@ -185,8 +195,8 @@ fn check_full_cluster(cluster: &TestCluster) {
 }
 
 #[test]
-fn converts_catalog_on_controller_that_first_needs_snapshot_of_its_earlier_format() {
-    for release in ["v1", "0.2.0", "v3"] {
+fn opens_catalog_with_controller_that_first_needs_stored_snapshot() {
+    for release in ["v1", "0.2.0", "v3", "v4"] {
         let cluster = extract_stored_cluster(&format!("lagging-{release}.tar.gz"), 1);
 
         // The lagging controller must take part in every commit.
@@ -238,7 +248,7 @@ fn assert_write_refused(cluster: &TestCluster, gateway_index: usize, name: &str)
     assert_eq!(code, Some(ErrorCode::NotPermitted), "gateway_index={gateway_index} name={name}");
 }
 
-/// Checks what both results of `scripts/generate-catalog-fixture` have in common.
+/// Checks what all results of `scripts/generate-catalog-fixture` have in common.
 fn check_stale_guests(cluster: &TestCluster) {
     for (gateway_index, name) in [(2, "displaced"), (0, "locked"), (1, "reverted")] {
         assert_write_refused(cluster, gateway_index, name);
@@ -306,6 +316,15 @@ fn refuses_stale_guests_and_deletes_obsolete_files_of_format_version_3() {
     assert!(TestVolume::connect(&cluster.get_gateway_address(1), "reused").is_err());
     cluster.open_volume(1, "migrating").write_all(0, &generate_data(1, MIB));
     cluster.open_volume(3, "clone").write_all(0, &generate_data(1, MIB));
+}
+
+#[test]
+fn refuses_stale_guests_after_replaying_log_of_format_version_4() {
+    let cluster = extract_stored_cluster("catalog-v4.tar.gz", 4);
+
+    cluster.run("cluster up --detach");
+
+    check_stale_guests(&cluster);
 }
 
 #[test]
