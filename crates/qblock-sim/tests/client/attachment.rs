@@ -5,16 +5,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use qblock_client::{ErrorKind, Volume};
+use qblock_client::{ClientConfig, ClientKind, ErrorKind, Volume};
+use qblock_protocol::GroupId;
 use qblock_protocol::message::block::Accept;
-use qblock_protocol::message::control::{Detach, Heartbeat, VolumeCommand};
-use qblock_sim::{Cluster, RuleAction, wait_until};
+use qblock_protocol::message::control::{Detach, Heartbeat, ReportClaims, VolumeCommand};
+use qblock_protocol::message::session::PushSignedState;
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, wait_until};
 use tokio::time::sleep;
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, create_config, create_options,
-    create_snapshot, create_volume, generate_data, get_entry, get_error_kind, open_as,
-    run_on_three_nodes, run_scenario, write_data,
+    create_snapshot, create_volume, generate_data, get_entry, get_error_kind, measure_duration,
+    open_as, record_requests, run_on_three_nodes, run_scenario, write_data,
 };
 
 pub async fn assert_writes_not_permitted(volume: &Volume) {
@@ -332,5 +334,63 @@ fn fences_silent_holder_when_volume_is_opened_during_election() {
         let (second, ()) = join(open_as(cluster, "second", "disk"), elect_leader).await;
 
         assert_eq!(get_entry(cluster, &second).holder, None);
+    });
+}
+
+/// A gateway's next worker would take the claim for lost.
+#[test]
+fn uses_volume_name_until_end_of_its_claim_is_committed() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<ReportClaims>);
+        drop(volume);
+        sleep(TIMEOUT).await;
+        assert!(client.is_using_volume("disk", None));
+
+        cluster.network().remove_faults();
+        client.report_closed_volumes().await;
+
+        assert!(!client.is_using_volume("disk", None));
+        assert_eq!(cluster.borrow_state().find_volume("disk").unwrap().claims, []);
+    });
+}
+
+#[test]
+fn refuses_writes_of_read_only_client() {
+    let config = ClientConfig { kind: ClientKind::ReadOnly, ..create_config("first") };
+    run_scenario(create_options(&[400; 3]), config, async |_, _, volume| {
+        assert_writes_not_permitted(&volume).await;
+    });
+}
+
+#[test]
+fn shares_fence_pushes_of_concurrent_takeovers_while_one_group_is_unavailable() {
+    const NODE_COUNT: usize = 48;
+    let options =
+        ClusterOptions { group_count: NODE_COUNT as u32, ..create_options(&[100; NODE_COUNT]) };
+    Cluster::run(options, async |cluster| {
+        let names = Vec::from_iter((0..20).map(|index| format!("disk-{index}")));
+        let mut old_volumes = Vec::new();
+        for name in &names {
+            create_volume(&cluster, name, false).await;
+            old_volumes.push(open_as(&cluster, "old", name).await);
+            old_volumes.last().unwrap().attach().await.unwrap();
+        }
+        let [first, second, _] = cluster.list_member_names(GroupId::ZERO);
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            ["old", &first, &second].iter().any(|name| message.is_from(name) || message.is_to(name))
+        });
+        sleep(Duration::from_secs(5)).await;
+        let client = cluster.connect_client("rack-0", create_config("first"));
+        let pushes = record_requests::<PushSignedState>(&cluster);
+
+        let take_over =
+            async |name| client.open_volume(name).await.unwrap().attach().await.unwrap();
+        let duration = measure_duration(join_all(names.iter().map(|name| take_over(name)))).await;
+
+        let push_count = pushes.borrow().len();
+        println!("duration={duration:?} push_count={push_count}");
+        assert!(duration < Duration::from_secs(5), "duration={duration:?}");
+        assert!((NODE_COUNT - 2..5 * NODE_COUNT).contains(&push_count), "push_count={push_count}");
+        cluster.network().remove_faults();
     });
 }
