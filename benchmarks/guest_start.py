@@ -59,14 +59,19 @@ async def start_guest(port: int, export_name: str) -> tuple[float, asyncio.Strea
     assert reply == (SIMPLE_REPLY_MAGIC, 0), f"the write to export_name={export_name} has failed"
     writer.write(encode_request(COMMAND_READ, PAGE_BYTES))
     chunk_type, length = struct.unpack(">6xH8xI", await reader.readexactly(20))
-    assert (chunk_type, (await reader.readexactly(length))[8:]) == (CHUNK_OFFSET_DATA, data), export_name
+    assert (chunk_type, (await reader.readexactly(length))[8:]) == (CHUNK_OFFSET_DATA, data), (
+        export_name
+    )
     return time.monotonic() - start_time, writer
 
 
 async def measure_start(label: str, exports: list[tuple[int, str]]) -> None:
     results = await asyncio.gather(*(start_guest(port, name) for port, name in exports))
     durations = sorted(duration for duration, _ in results)
-    print(f"{label}: median {durations[len(durations) // 2]:.1f} s, slowest {durations[-1]:.1f} s", flush=True)
+    print(
+        f"{label}: median {durations[len(durations) // 2]:.1f} s, slowest {durations[-1]:.1f} s",
+        flush=True,
+    )
     for _, writer in results:
         writer.write(encode_request(COMMAND_DISCONNECT, 0))
         writer.close()
@@ -89,10 +94,21 @@ def main() -> None:
 
         def attach_volume(index: int) -> tuple[int, str]:
             gateway_index = index % options.gateways
-            arguments = ["volume", "attach", f"guest-{index}", "--gateway", f"gateway-{gateway_index}", "--json"]
-            return options.nbd_port + gateway_index, json.loads(run_qblock(cluster, *arguments))["export_name"]
+            arguments = [
+                "volume",
+                "attach",
+                f"guest-{index}",
+                "--gateway",
+                f"gateway-{gateway_index}",
+                "--json",
+            ]
+            return options.nbd_port + gateway_index, json.loads(run_qblock(cluster, *arguments))[
+                "export_name"
+            ]
 
-        arguments = f"--nodes 6 --quota 256MiB --gateways {options.gateways} --nbd-port {options.nbd_port}"
+        arguments = (
+            f"--nodes 6 --quota 256MiB --gateways {options.gateways} --nbd-port {options.nbd_port}"
+        )
         run_qblock(cluster, "cluster", "up", "--detach", *arguments.split())
         try:
             asyncio.run(measure_start("bare names", list(pool.map(create_volume, indexes))))

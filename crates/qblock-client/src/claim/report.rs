@@ -88,6 +88,10 @@ impl ClientContext {
                 }
             };
             self.cluster.merge_signed_state(update.clone());
+            // Controllers that have lost their disks, and do not know it yet, record it in an empty catalog.
+            if update.decode().history_id != self.cluster.state().history_id() {
+                return false;
+            }
             unreported_ends.borrow_mut().drain(..end_count);
             if may_add_claim
                 && guard!("W2.nodes-store-claim")
@@ -97,24 +101,29 @@ impl ClientContext {
                     "no group has stored the new claims, so a rebuild of the controllers can lose them"
                 );
             }
+            let mut is_complete = true;
             for (claim, change_count) in sent_claims {
-                self.complete_report(&claim, claim.change_count.get() == change_count);
+                is_complete &=
+                    self.complete_report(&claim, claim.change_count.get() == change_count);
             }
             self.update_claims();
             self.start_storing_claims();
+            if !is_complete {
+                return false;
+            }
         }
         undated_handles.is_empty() || self.date_handles(&undated_handles).await
     }
 
     /// Finds the result of a report in the cached state. `is_current` is whether it had the latest status.
-    fn complete_report(&self, claim: &LocalClaim, is_current: bool) {
+    ///
+    /// Returns `false` if the claim must be reported again: a gateway's client that is already served keeps
+    /// its claim, and its record in the claim file, until the catalog is seen to have it.
+    fn complete_report(&self, claim: &LocalClaim, is_current: bool) -> bool {
         if claim.validity.get() == Validity::Ended {
-            return;
+            return true;
         }
         let (state, was_leaderless) = (self.cluster.state(), claim.has_unreported_open());
-        if is_current {
-            claim.unreported_status.set(None);
-        }
         if let Some(entry) = state.get_volume(claim.target.volume_id)
             && let Some(recorded) = entry.find_claim(claim.claim_id.get())
         {
@@ -123,9 +132,14 @@ impl ClientContext {
             state.find_gateway_claim(name, &claim.volume_name, claim.snapshot_name.as_deref())
         }) {
             claim.adopt_record(recorded, state.find_volume(&claim.volume_name).map(AsRef::as_ref));
+        } else if was_leaderless && self.is_gateway() {
+            return false;
         } else if is_current {
             claim.record.set(None);
-            return claim.validity.set(Validity::Ended);
+            claim.validity.set(Validity::Ended);
+        }
+        if is_current {
+            claim.unreported_status.set(None);
         }
         let current_target = (claim.record.get()).and_then(|record| {
             state.get_volume(record.volume_id)?.find_target(claim.snapshot_name.as_deref())
@@ -133,6 +147,7 @@ impl ClientContext {
         if was_leaderless && current_target.is_some_and(|target| target != claim.target) {
             claim.is_late.set(guard!("W5.late-claim-stays-in-file"));
         }
+        true
     }
 
     async fn date_handles(&self, handles: &[Weak<HandleState>]) -> bool {
