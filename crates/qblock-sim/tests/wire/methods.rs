@@ -77,7 +77,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
     change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
-    position: StorePositions, StoreOnWitnesses, ReportPosition, ConfirmStart, FetchPosition;
+    position: StorePositions, ReportPosition, ConfirmStart, FetchPosition, StoreOnWitnesses;
     relay: PollRelay, DeliverPacket;
     link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus;
     authority: RequestCertificate;
