@@ -118,6 +118,16 @@ impl Recorder {
             let base = volume.parent.map(|parent| (parent.volume_id, parent.layer_id));
             return self.generations.push(create_generation(base));
         };
+        // One Raft entry can have several commands, such as a revert and a snapshot.
+        let known_layer_id = self.generations[generation_index].head_layer_id;
+        let mut first_layer_ids = BTreeMap::from([(LayerId::ZERO, generation_index)]);
+        for (&first_id, &base_id) in volume.branches.range(known_layer_id.next()..) {
+            first_layer_ids.insert(first_id, self.generations.len());
+            self.generations.push(create_generation(Some((volume_id, base_id))));
+        }
+        let find_generation = |layer_id| {
+            *first_layer_ids.range(..=layer_id).next_back().expect("layer 0 is listed").1
+        };
         for snapshot in volume.iter_live_snapshots() {
             let previous_layer_id =
                 self.snapshot_layers.insert((volume_id, snapshot.name.clone()), snapshot.layer_id);
@@ -126,25 +136,14 @@ impl Recorder {
                 "a run must not reuse {snapshot:?}"
             );
             self.seals.entry((volume_id, snapshot.layer_id)).or_insert(Seal {
-                generation_index,
+                generation_index: find_generation(snapshot.layer_id),
                 time,
                 next_epoch: attach_epoch,
             });
         }
-        let generation = &mut self.generations[generation_index];
-        match volume
-            .branches
-            .get(&head_layer_id)
-            .filter(|_| head_layer_id != generation.head_layer_id)
-        {
-            Some(&layer_id) => {
-                self.generations.push(create_generation(Some((volume_id, layer_id))))
-            }
-            None => {
-                generation.epochs = *generation.epochs.start()..=attach_epoch;
-                generation.head_layer_id = head_layer_id;
-            }
-        }
+        let generation = &mut self.generations[find_generation(head_layer_id)];
+        generation.epochs = *generation.epochs.start()..=attach_epoch;
+        generation.head_layer_id = head_layer_id;
     }
 
     /// Limits each write to the attach epoch of its first accept, which can be sent after the write

@@ -72,8 +72,8 @@ struct VolumeRecord {
     initial_value: u64,
     is_multi_attach: bool,
     layers: BTreeMap<LayerId, Layer>,
-    /// Each ID, with the first attach epoch in which it was revoked.
-    revocation_epochs: BTreeMap<AttachmentId, Option<AttachEpoch>>,
+    /// Each ID, with the time and the attach epoch of its revocation.
+    revocations: BTreeMap<AttachmentId, Option<(u64, AttachEpoch)>>,
 }
 
 #[derive(Default)]
@@ -104,7 +104,7 @@ impl History {
                 initial_value: self.image_values[&parent.layer_id],
                 is_multi_attach: entry.is_multi_attach,
                 layers: BTreeMap::new(),
-                revocation_epochs: BTreeMap::new(),
+                revocations: BTreeMap::new(),
             });
             if !volume.layers.contains_key(&entry.head_layer_id) {
                 let previous = volume.layers.last_key_value();
@@ -126,12 +126,12 @@ impl History {
                 volume.layers.insert(entry.head_layer_id, layer);
             }
             for attachment in &entry.attachments {
-                let epoch = volume.revocation_epochs.entry(attachment.attachment_id).or_default();
-                assert!(epoch.is_none(), "W1: the revoked {attachment:?} is valid again");
+                let revocation = volume.revocations.entry(attachment.attachment_id).or_default();
+                assert!(revocation.is_none(), "W1: the revoked {attachment:?} is valid again");
             }
-            for (attachment_id, epoch) in &mut volume.revocation_epochs {
+            for (attachment_id, revocation) in &mut volume.revocations {
                 if entry.find_attachment(*attachment_id).is_none() {
-                    epoch.get_or_insert(entry.attach_epoch);
+                    revocation.get_or_insert((time, entry.attach_epoch));
                 }
             }
         }
@@ -260,7 +260,7 @@ impl History {
             let (chosen, values) = (self.list_chosen(key), self.list_values(key));
             let first_index = values.len() - chosen.len();
             for (index, (version, proposed)) in (first_index..).zip(chosen) {
-                self.check_writer(key, version, proposed.value);
+                self.check_writer(key, version, proposed);
                 if !self.volumes[&key.volume_id].is_multi_attach {
                     self.check_overwrite(key, proposed, &values[..index]);
                 }
@@ -277,8 +277,9 @@ impl History {
         chosen_values.len() as u64
     }
 
-    /// Checks that `value` did not reach another volume, or outlive a revert or its ID.
-    fn check_writer(&self, key: BlockKey, version: Version, value: u64) {
+    /// Checks that the write did not reach another volume, or outlive a revert or its ID.
+    fn check_writer(&self, key: BlockKey, version: Version, proposed: &Proposed) {
+        let value = proposed.value;
         let (volume, guest_index) =
             (&self.volumes[&key.volume_id], self.writes[&value].guest_index);
         let guest = &self.guests[guest_index];
@@ -291,11 +292,12 @@ impl History {
             read_time > volume.layers[&key.layer_id].revert_time,
             "guest {guest_index} overwrote a revert: value={value} in {key}"
         );
-        let revocation_epoch = guest.attachment_id.and_then(|id| volume.revocation_epochs[&id]);
+        let revocation = guest.attachment_id.and_then(|id| volume.revocations[&id]);
         assert!(
-            revocation_epoch.is_none_or(|epoch| version.attach_epoch < epoch),
+            revocation
+                .is_none_or(|(time, epoch)| proposed.time < time || version.attach_epoch < epoch),
             "W1: guest {guest_index} wrote value={value} as version={version}, with an ID that was \
-             revoked in attach_epoch={revocation_epoch:?}"
+             revoked at the time and attach epoch {revocation:?}"
         );
     }
 
