@@ -219,22 +219,19 @@ impl History {
 
     /// Returns the versions of `key` that have taken effect, in that order.
     fn list_chosen(&self, key: BlockKey) -> Vec<(Version, &Proposed)> {
-        let proposals = (self.proposals.range((key, Version::ZERO)..))
-            .take_while(|((other_key, _), _)| *other_key == key)
-            .map(|((_, version), proposed)| (*version, proposed));
-        let proposals = Vec::from_iter(proposals);
+        let has_quorum = |proposed: &Proposed| proposed.voter_names.len() >= QUORUM_SIZE;
         // A node's vote in its own resolution is no message, so a read also proves a value chosen.
         let is_chosen = |proposed: &Proposed| {
-            let has_quorum = |proposed: &Proposed| proposed.voter_names.len() >= QUORUM_SIZE;
+            let mut copies = self.proposals.values().filter(|other| other.value == proposed.value);
             has_quorum(proposed)
-                || (!proposed.voter_names.is_empty()
-                    && self.reads.iter().any(|read| read.value == proposed.value)
-                    && !self
-                        .proposals
-                        .values()
-                        .any(|it| it.value == proposed.value && has_quorum(it)))
+                || (self.reads.iter().any(|read| read.value == proposed.value)
+                    && copies.all(|other| !has_quorum(other) && other.time >= proposed.time))
         };
-        proposals.into_iter().filter(|(_, proposed)| is_chosen(proposed)).collect()
+        (self.proposals.range((key, Version::ZERO)..))
+            .take_while(|((other_key, _), _)| *other_key == key)
+            .filter(|(_, proposed)| is_chosen(proposed))
+            .map(|((_, version), proposed)| (*version, proposed))
+            .collect()
     }
 
     /// Returns the values that the block has had up to the end of `key`'s layer, oldest first.

@@ -4,12 +4,13 @@ use qblock_protocol::message::control::PollSession;
 use qblock_sim::{Message, RuleAction};
 use std::time::Duration;
 
-use qblock_sim::fleet::{ClientKind, ListenerKind, StreamEnd, VOLUME_NAME};
+use qblock_sim::fleet::{ClientKind, Fleet, ListenerKind, StreamEnd, VOLUME_NAME};
 use tokio::time::sleep;
 
 use crate::support::{
     LONG_DELAY, NAMINGS, SHORT_DELAY, assert_command_refused, assert_write_refused, is_by_id,
-    recover, run_by_id, run_by_id_and_name, run_by_name, run_on_raft, run_with, start_bare_guest,
+    recover, run_by_id, run_by_id_and_name, run_by_name, run_on_raft, run_replacement, run_with,
+    start_bare_guest,
 };
 
 #[test]
@@ -313,5 +314,49 @@ fn refuses_older_guest_on_destination_after_source_has_written() {
         guest.write(0).await.unwrap();
 
         assert_write_refused(&older_guest).await;
+    });
+}
+
+/// The migration is under way, but the incoming QEMU opens the export only after the transfer has ended.
+async fn assert_late_destination_refused(fleet: &Fleet, end_transfer: impl AsyncFnOnce()) {
+    let guest = fleet.start_writer(0).await;
+    fleet.transfer_volume(Some(0), 1).await.unwrap();
+    end_transfer().await;
+    recover(fleet).await;
+
+    if guest.connect_destination(1).await.is_ok() {
+        guest.finish_migration();
+    }
+
+    assert_write_refused(&guest).await;
+}
+
+#[test]
+#[should_panic(expected = "on an `Ok` value")]
+fn refuses_guest_whose_destination_opens_after_forced_revert() {
+    run_by_id_and_name(async |fleet| {
+        assert_late_destination_refused(fleet, async || fleet.revert_volume(true).await.unwrap())
+            .await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "on an `Ok` value")]
+fn refuses_guest_whose_destination_opens_after_reuse_of_name() {
+    run_by_id_and_name(async |fleet| {
+        assert_late_destination_refused(fleet, async || fleet.replace_volume(true).await.unwrap())
+            .await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "on an `Ok` value")]
+fn refuses_guest_whose_destination_opens_after_failover() {
+    run_by_id_and_name(async |fleet| {
+        let fail_over = async || {
+            fleet.pause_gateway(0);
+            run_replacement(fleet, 2).await;
+        };
+        assert_late_destination_refused(fleet, fail_over).await;
     });
 }
