@@ -146,19 +146,17 @@ fn select_source(
 ) -> Result<Option<String>, ControlError> {
     let mut names = list_source_names(volume);
     let pending_source = volume.transfer.as_ref().and_then(|it| it.source_name.as_ref());
+    let mut has_evidence = true;
     // An ID has no claim that would end with the source's process.
     if let Some(attachment) =
         volume.attachments.iter().find(|it| pending_source == Some(&it.gateway_name))
     {
-        names.retain(|name| {
-            survey.get_attachment_status(attachment.attachment_id, name)
-                != ClientStatus::Disconnected
-        });
-        if names.is_empty() {
-            names.insert(&attachment.gateway_name);
-        }
+        let get_status = |name: &str| survey.get_attachment_status(attachment.attachment_id, name);
+        // An idle guest does not reconnect after its gateway's restart, so only a connection is evidence.
+        has_evidence = names.iter().any(|name| get_status(name) == ClientStatus::Connected);
+        names.retain(|name| !has_evidence || get_status(name) != ClientStatus::Disconnected);
     }
-    if names.len() != 1 && pending_source == Some(destination_name) {
+    if names.len() != 1 && has_evidence && pending_source == Some(destination_name) {
         return Ok(Some(destination_name.clone()));
     }
     if names.len() > 1 {
