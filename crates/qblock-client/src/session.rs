@@ -15,11 +15,11 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
-use crate::VolumeError;
 use crate::announcement::{ANNOUNCEMENT_INTERVAL, Announcer};
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
 use crate::volume_state::VolumeState;
+use crate::{ClientKind, VolumeError};
 
 pub(crate) const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -117,7 +117,9 @@ impl Session {
         let is_required = is_unreported || self.is_leader_silent();
         let targets =
             if is_required { self.context.claims.list_open_targets() } else { OpenTargets::new() };
-        self.announcer.announce_targets(&self.context, targets, is_unreported).await;
+        // Like its claim, the announcement of a read-only client ends with its connection.
+        let is_durable = is_unreported && self.context.config.kind != ClientKind::ReadOnly;
+        self.announcer.announce_targets(&self.context, targets, is_durable).await;
     }
 
     fn confirm_check(&self, check_id: u64) {
