@@ -118,7 +118,7 @@ impl Drop for HandleState {
     fn drop(&mut self) {
         if let Some(claim) = self.identity.borrow().as_claim() {
             if self.is_lost.get() {
-                claim.record_loss(self.abandon_requests());
+                claim.record_loss(self.abandon_requests(), self.is_reconnecting);
             }
             self.context.claims.request_report();
         }

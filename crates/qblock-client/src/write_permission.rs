@@ -125,7 +125,10 @@ impl VolumeState {
             && !stamp.handle.is_writer.get()
             && stamp.identity.as_claim().is_some()
             && !entry.is_multi_attach
-            && (entry.iter_head_claims())
-                .any(|claim| !claim.state.is_stale() && !claim.is_owned_by(holder, is_gateway))
+            && (entry.iter_head_claims()).any(|claim| {
+                claim.is_writable()
+                    && !claim.state.is_stale()
+                    && !claim.is_owned_by(holder, is_gateway)
+            })
     }
 }

@@ -195,6 +195,7 @@ mod tests {
             snapshot_name: None,
             target,
             status: ClaimStatus::Opened { entry_revision: Revision::new(4) },
+            client_history: Default::default(),
         })
     }
 

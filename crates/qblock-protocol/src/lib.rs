@@ -35,10 +35,11 @@ pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_
 pub use qblock_guard::guard;
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
-    AccessRefusal, Attachment, AttachmentId, ChangeOutcome, Claim, ClaimState, ClusterState,
-    DeletedVolumes, DeletionIntent, EntryId, EntryVersion, ExportTarget, FailureDomains,
-    GatewayTable, GroupEntry, GroupSet, HistorySummary, Holder, InvalidAttachmentId, Liveness,
-    Loss, LossScope, Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT,
-    ReplicaSetChange, Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate,
-    Transfer, VolumeEntry, VolumeLimits, WriterId, compute_device_bytes, is_majority,
+    AccessRefusal, Attachment, AttachmentId, ChangeOutcome, Claim, ClaimState, ClientHistory,
+    ClusterState, DeletedVolumes, DeletionIntent, EntryId, EntryVersion, ExportTarget,
+    FailureDomains, GatewayTable, GroupEntry, GroupSet, HistorySummary, Holder,
+    InvalidAttachmentId, Liveness, Loss, LossScope, Member, NodeEntry, NodeMode, Parent, Pool,
+    Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised, Revocations, Settings,
+    SignedUpdate, Snapshot, StateUpdate, Transfer, VolumeEntry, VolumeLimits, WriterId,
+    compute_device_bytes, is_majority,
 };

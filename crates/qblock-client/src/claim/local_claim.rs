@@ -5,8 +5,8 @@ use std::rc::{Rc, Weak};
 
 use qblock_protocol::message::control::{ClaimChange, ClaimStatus};
 use qblock_protocol::{
-    AccessRefusal, AttachEpoch, Claim, ClaimId, ClaimState, ClusterState, ExportTarget, Revision,
-    VolumeEntry, guard,
+    AccessRefusal, AttachEpoch, Claim, ClaimId, ClaimState, ClientHistory, ClusterState,
+    ExportTarget, Revision, VolumeEntry, guard,
 };
 
 use super::store::ClaimRecord;
@@ -23,6 +23,13 @@ pub(crate) enum Validity {
     Locked,
     /// The claim has left the table, and the catalog has it no longer or never will.
     Ended,
+}
+
+/// The end of the latest handle whose user is lost, and the open of the newest one that has written.
+#[derive(Default)]
+struct Losses {
+    loss_sequence: Cell<u64>,
+    writer_sequence: Cell<u64>,
 }
 
 pub(crate) struct LocalClaim {
@@ -46,14 +53,15 @@ pub(crate) struct LocalClaim {
     /// The attach epoch in which the claim's lock has last refused a write.
     pub refused_epoch: Cell<Option<AttachEpoch>>,
     handles: RefCell<Vec<Weak<HandleState>>>,
-    /// The end of the latest handle whose user is lost, and the open of the newest one that has written.
-    loss_sequence: Cell<u64>,
-    writer_sequence: Cell<u64>,
+    client_history: Cell<ClientHistory>,
+    /// Of all handles, and of the reconnecting ones.
+    losses: [Losses; 2],
 }
 
 impl LocalClaim {
     pub(super) fn new(change: ClaimChange) -> Rc<Self> {
-        let ClaimChange { claim_id, volume_name, snapshot_name, target, status } = change;
+        let ClaimChange { claim_id, volume_name, snapshot_name, target, status, client_history } =
+            change;
         let is_displaced = status == ClaimStatus::Displaced;
         Rc::new(Self {
             claim_id: Cell::new(claim_id),
@@ -68,8 +76,8 @@ impl LocalClaim {
             is_late: Cell::new(false),
             refused_epoch: Cell::new(None),
             handles: RefCell::default(),
-            loss_sequence: Cell::new(0),
-            writer_sequence: Cell::new(0),
+            client_history: Cell::new(client_history),
+            losses: Default::default(),
         })
     }
 
@@ -80,11 +88,19 @@ impl LocalClaim {
             snapshot_name: self.snapshot_name.clone(),
             target: self.target,
             status,
+            client_history: self.client_history.get(),
         }
     }
 
     pub fn add_handle(&self, handle: &Rc<HandleState>) {
         self.handles.borrow_mut().push(Rc::downgrade(handle));
+        if handle.is_reconnecting
+            && self.extend_history(ClientHistory::Reconnecting)
+            && guard!("W2.history-precedes-reply")
+        {
+            // The next process must know of this client, so the open waits for the report.
+            self.set_status(self.unreported_status.get().unwrap_or(ClaimStatus::Adopted));
+        }
         if !guard!("W2.only-write-ends-loss") {
             self.record_writer(handle);
         }
@@ -100,18 +116,44 @@ impl LocalClaim {
         !handles.is_empty()
     }
 
-    pub fn record_loss(&self, sequence: u64) {
-        self.loss_sequence.update(|latest| latest.max(sequence));
+    /// Returns whether the history has changed. Nothing ends the loss of a snapshot's client, so it needs none.
+    fn extend_history(&self, history: ClientHistory) -> bool {
+        let is_changed = self.snapshot_name.is_none() && self.client_history.get() < history;
+        if is_changed {
+            self.client_history.set(history);
+        }
+        is_changed
+    }
+
+    fn select_losses(&self, is_reconnecting: bool) -> &[Losses] {
+        &self.losses[..=usize::from(is_reconnecting && guard!("W2.reconnecting-writer-ends-loss"))]
+    }
+
+    pub fn record_loss(&self, sequence: u64, is_reconnecting: bool) {
+        for losses in self.select_losses(is_reconnecting) {
+            losses.loss_sequence.update(|latest| latest.max(sequence));
+        }
+        if is_reconnecting {
+            self.extend_history(ClientHistory::Lost);
+        }
+    }
+
+    /// Records the loss of the clients that a claim with `history` had before this client's handles.
+    pub(super) fn record_earlier_loss(&self, history: ClientHistory) {
+        self.record_loss(EARLIER_LOSS_SEQUENCE, history >= ClientHistory::Reconnecting);
     }
 
     pub fn record_writer(&self, handle: &HandleState) {
-        self.writer_sequence.update(|newest| newest.max(handle.open_sequence));
+        for losses in self.select_losses(handle.is_reconnecting) {
+            losses.writer_sequence.update(|newest| newest.max(handle.open_sequence));
+        }
     }
 
-    /// Only a write of a later handle ends a loss. A later open can be an inspection (W2).
+    /// Only a write of a later handle ends a loss. A later open can be an inspection, and a handle that
+    /// does not reconnect is not the return of one that does (W2).
     pub(super) fn has_lost_client(&self) -> bool {
         guard!("W2.lost-client-keeps-claim")
-            && self.loss_sequence.get() > self.writer_sequence.get()
+            && self.losses.iter().any(|it| it.loss_sequence.get() > it.writer_sequence.get())
     }
 
     /// A handle that cannot reconnect keeps its refusal without the claim.
@@ -161,9 +203,12 @@ impl LocalClaim {
 
     /// Takes the identity and the staleness of `recorded`, which is this gateway's claim on the same name.
     pub(super) fn adopt_record(&self, recorded: &Claim, entry: Option<&VolumeEntry>) {
-        if self.claim_id.replace(recorded.claim_id) != recorded.claim_id {
-            self.record_loss(guard!("W2.adopted-claim-is-lost", EARLIER_LOSS_SEQUENCE, else 0));
+        if self.claim_id.replace(recorded.claim_id) != recorded.claim_id
+            && guard!("W2.adopted-claim-is-lost")
+        {
+            self.record_earlier_loss(recorded.client_history);
         }
+        self.extend_history(recorded.client_history);
         self.may_be_recorded.set(true);
         let entry = entry.filter(|entry| entry.find_claim(recorded.claim_id).is_some());
         self.record.set(entry.map(ClaimRecord::new));

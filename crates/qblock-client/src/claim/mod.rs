@@ -13,7 +13,8 @@ use std::rc::Rc;
 
 use qblock_protocol::message::control::{ClaimChange, ClaimStatus, OpenTarget, OpenTargets};
 use qblock_protocol::{
-    AccessRefusal, Claim, ClaimId, ClusterState, ExportTarget, VolumeEntry, VolumeId, guard,
+    AccessRefusal, Claim, ClaimId, ClientHistory, ClusterState, ExportTarget, VolumeEntry,
+    VolumeId, guard,
 };
 use tokio::sync::Notify;
 
@@ -154,7 +155,7 @@ impl ClientContext {
         if guard!("W4.refuse-reused-name")
             && local_target.into_iter().chain(recorded_target).any(|other| other != target)
         {
-            let (name, gateway_name) = (name.volume_name.clone(), self.holder.name.clone());
+            let (name, gateway_name) = (name.to_string(), self.holder.name.clone());
             return Err(AccessRefusal::NameReused { name, gateway_name });
         }
         Ok(())
@@ -176,6 +177,7 @@ impl ClientContext {
             snapshot_name: name.snapshot_name.clone(),
             target,
             status: ClaimStatus::Opening,
+            client_history: ClientHistory::default(),
         });
         if let Some(recorded) = self.find_recorded_claim(name) {
             claim.adopt_record(&recorded, Some(entry));
@@ -225,7 +227,7 @@ impl ClientContext {
         let status = if ended.refused_epoch.get() == Some(entry.attach_epoch) {
             // An unlock admits what the lock has refused, unless another writer has attached since.
             ClaimStatus::Opened { entry_revision: entry.revision }
-        } else if (ended.snapshot_name.is_some() || self.config.kind == ClientKind::ReadOnly)
+        } else if self.config.kind == ClientKind::ReadOnly
             && !self.is_gateway()
             && ended.record.get().is_some()
         {
@@ -235,7 +237,12 @@ impl ClientContext {
             return None;
         };
         let claim_id = ClaimId::new(self.cluster.generate_random());
-        let claim = LocalClaim::new(ClaimChange { claim_id, ..ended.create_change(status) });
+        let client_history = ClientHistory::default();
+        let claim = LocalClaim::new(ClaimChange {
+            claim_id,
+            client_history,
+            ..ended.create_change(status)
+        });
         for handle in &handles {
             handle.identity.replace(Identity::Claim(Rc::clone(&claim)));
             handle.is_writer.set(false);

@@ -10,7 +10,6 @@ use qblock_protocol::{Revision, VolumeEntry, VolumeId, guard};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::local_claim::EARLIER_LOSS_SEQUENCE;
 use super::{LocalClaim, Validity};
 use crate::context::ClientContext;
 
@@ -83,8 +82,9 @@ impl ClientContext {
         self.claims.store.submitted_claims.replace(claims.clone());
         for StoredClaim { change, record } in claims.into_iter().filter(|_| guard!("W5.claim-file"))
         {
+            let history = change.client_history;
             let claim = LocalClaim::new(change);
-            claim.record_loss(EARLIER_LOSS_SEQUENCE);
+            claim.record_earlier_loss(history);
             claim.may_be_recorded.set(true);
             if record.is_some() {
                 claim.unreported_status.set(None);

@@ -9,7 +9,7 @@ use qblock_protocol::{
     guard,
 };
 
-use super::access::{check_closed, check_no_active_claim};
+use super::access::{check_closed, check_no_active_claim, restore_closed_claims};
 use super::deletion::check_not_deleting;
 use super::snapshot::get_snapshot;
 use super::{CommandResult, Output, StateMachine, Survey};
@@ -87,7 +87,9 @@ impl StateMachine {
         match command {
             VolumeCommand::Delete { is_forced } => {
                 self.check_no_clones(&volume, None)?;
-                if !is_forced {
+                if is_forced {
+                    restore_closed_claims(&mut volume, ClaimState::Displaced, |_| true);
+                } else {
                     check_closed(&volume, OpenTarget::Snapshot)?;
                 }
                 self.revoke_writers(&mut volume, ClaimState::Displaced);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use qblock_protocol::message::control::{ControlError, HolderAction, OpenTarget};
 use qblock_protocol::{ClaimState, Holder, LayerId, Snapshot, VolumeEntry};
 
-use super::access::{check_closed, retire_snapshot_claims};
+use super::access::{check_closed, restore_closed_claims, retire_snapshot_claims};
 use super::catalog::{CommandContext, check_complete};
 use super::deletion::check_snapshot_not_deleting;
 use super::released_names::format_snapshot_key;
@@ -129,6 +129,7 @@ impl StateMachine {
             return Ok(Output::FenceRequired(volume_id));
         }
         let state = if is_forced { ClaimState::Locked } else { ClaimState::Displaced };
+        restore_closed_claims(&mut volume, state, |_| is_forced);
         self.revoke_writers(&mut volume, state);
         if volume.holder.is_some() {
             self.raise_attach_epoch(&mut volume);

@@ -70,7 +70,10 @@ impl Leader {
                 && writer_id != WriterId::Claim(claim.claim_id)
                 && !volume.is_multi_attach
         };
-        let survey = self.survey_claims(&volume, is_rival, deadline).await?;
+        let mut survey = self.survey_claims(&volume, is_rival, deadline).await?;
+        if !volume.is_multi_attach {
+            self.survey_closed_claims(&volume, &mut survey, deadline).await?;
+        }
         let Some(volume) = self.check_writer_request(request, is_gateway).await? else {
             return Ok(None);
         };

@@ -26,6 +26,17 @@ impl Leader {
         Ok(Survey { claims, silent_holder, ..Survey::default() })
     }
 
+    /// Adds the volume's closed claims to `survey`.
+    pub async fn survey_closed_claims(
+        &self,
+        volume: &VolumeEntry,
+        survey: &mut Survey,
+        deadline: Instant,
+    ) -> HandlerResult<()> {
+        survey.claims.extend(self.query_claims(volume.closed_claims.iter(), deadline).await?);
+        Ok(())
+    }
+
     /// Surveys the claims on `name`, or on all names, that have another target by now or none.
     pub async fn survey_former_claims(
         &self,

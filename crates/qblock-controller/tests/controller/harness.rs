@@ -264,6 +264,7 @@ impl TestSession {
             snapshot_name: None,
             target: volume.find_target(None).unwrap(),
             status,
+            client_history: Default::default(),
         };
         self.report_sequence.update(|sequence| sequence + 1);
         let (holder, sequence) = (self.holder.clone(), self.report_sequence.get());

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_protocol::{
-    self as live, Claim, ClaimId, ClaimState, ExportTarget, Revision, Transfer, VolumeId,
+    self as live, Claim, ClaimId, ClaimState, ClientHistory, ExportTarget, Revision, Transfer,
+    VolumeId,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -167,5 +168,6 @@ fn create_claim(
         target,
         revision,
         state,
+        client_history: ClientHistory::default(),
     }
 }

@@ -7,6 +7,7 @@ use std::fmt;
 use std::iter::once;
 use std::str::FromStr;
 
+use qblock_encoding::is_default;
 use serde::{Deserialize, Serialize};
 use shell_words::quote;
 
@@ -84,7 +85,8 @@ pub enum ClaimState {
     Writer,
     /// Has handed over, or its transfer was withdrawn. A transfer to it makes it a `Reader`.
     Standby,
-    /// Never writes again. Its owner ends it once it has no reconnecting and no lost client.
+    /// Never writes again. Its owner ends it once it has no reconnecting and no lost client, unless
+    /// it has `ClientHistory::Lost`.
     Displaced,
     /// Never writes again. Only an unlock ends it, and its owner's report of the end is ignored.
     Locked,
@@ -108,11 +110,22 @@ impl fmt::Display for ClaimState {
     }
 }
 
+/// What a claim on the head knows of clients that reconnect by themselves. It never decreases (W2).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ClientHistory {
+    #[default]
+    NeverReconnecting,
+    /// The claim has had such a client, so the end of its gateway's process can have lost one.
+    Reconnecting,
+    /// The claim has lost such a client. The write that has ended the loss can have been another one's.
+    Lost,
+}
+
 /// Records that the clients of one gateway, or one session of another client, use a bare name (W2).
 ///
 /// A gateway's claim stays with the name, also if that gets another target (W4). Any other client
-/// never reconnects, so its claim stays with the volume and ends with it. Unless it can write to a complete
-/// volume, it also ends once its session is silent and disconnected.
+/// never reconnects, so its claim stays with the volume and ends with it. If it is read-only or stale, or
+/// the volume is incomplete, it also ends once its session is silent and disconnected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub claim_id: ClaimId,
@@ -128,6 +141,8 @@ pub struct Claim {
     /// is outdated (W7).
     pub revision: Revision,
     pub state: ClaimState,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub client_history: ClientHistory,
 }
 
 impl Claim {
@@ -329,15 +344,6 @@ impl VolumeEntry {
             return Err(AccessRefusal::GatewayNotPermitted { name, gateway_name });
         }
         Ok(())
-    }
-
-    /// Returns whether the first write of each connection under `claim_id` must repeat `AttachWriter`,
-    /// because that would displace another claim (W3).
-    pub fn has_rival_claim(&self, claim_id: ClaimId) -> bool {
-        !self.is_multi_attach
-            && (self.iter_head_claims()).any(|claim| {
-                claim.claim_id != claim_id && claim.is_writable() && !claim.state.is_stale()
-            })
     }
 
     /// Returns the revision below which a connection of `writer_id` on `gateway_name` is outdated (W7).

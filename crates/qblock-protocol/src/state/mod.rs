@@ -31,8 +31,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::claims::{
-    AccessRefusal, Attachment, AttachmentId, Claim, ClaimState, ExportTarget, InvalidAttachmentId,
-    Transfer, WriterId,
+    AccessRefusal, Attachment, AttachmentId, Claim, ClaimState, ClientHistory, ExportTarget,
+    InvalidAttachmentId, Transfer, WriterId,
 };
 pub use self::deleted::DeletedVolumes;
 pub use self::deletion::DeletionIntent;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use qblock_encoding::is_default;
 use serde::{Deserialize, Serialize};
 
 use super::claims::{Attachment, Claim, Transfer};
@@ -99,6 +100,10 @@ pub struct VolumeEntry {
     /// Random, or 0 for a volume from release 0.2.0 or earlier. Unlike `volume_id`, it differs in another history
     /// and after a restore of the whole cluster.
     pub creation_id: u64,
+    /// The gateways' ended claims with `ClientHistory::Lost`. They restrict nothing until a failover or a
+    /// forced command makes them stale claims (W2).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub closed_claims: Vec<Claim>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

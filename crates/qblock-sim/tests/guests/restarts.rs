@@ -1,11 +1,11 @@
 //! Restarts of a gateway under a running guest.
 
-use qblock_sim::fleet::{ClientKind, VOLUME_NAME};
+use qblock_sim::fleet::{ClientKind, Fleet, Guest, VOLUME_NAME};
 use tokio::time::sleep;
 
 use crate::support::{
     LONG_DELAY, SHORT_DELAY, assert_command_refused, assert_write_refused, close_volume, is_by_id,
-    recover, run_by_id_and_name, run_on_raft, run_replacement, start_bare_guest,
+    recover, run_by_id_and_name, run_by_name, run_on_raft, run_replacement, start_bare_guest,
 };
 
 #[test]
@@ -150,5 +150,68 @@ fn deletes_volume_only_by_id_while_another_gateway_is_silent() {
         let result = fleet.replace_volume(false).await;
 
         if is_by_id(fleet) { result.unwrap() } else { assert_command_refused(result) }
+    });
+}
+
+/// Returns a guest that has been idle since its gateway's restart, and a tool that has written there since.
+async fn write_beside_idle_guest(fleet: &Fleet, tool_kind: ClientKind) -> (Guest, Guest) {
+    // The guest joins a claim that the catalog already has.
+    fleet.start_client(0, VOLUME_NAME, ClientKind::Libnbd).await.unwrap();
+    let guest = fleet.start_writer(0).await;
+    fleet.restart_gateway(0);
+    let tool = fleet.start_client(0, VOLUME_NAME, tool_kind).await.unwrap();
+    tool.write(1).await.unwrap();
+    (guest, tool)
+}
+
+#[test]
+fn keeps_idle_guest_after_write_of_tool_that_does_not_reconnect() {
+    run_by_name(async |fleet| {
+        let (guest, tool) = write_beside_idle_guest(fleet, ClientKind::Libnbd).await;
+        tool.shut_down();
+        sleep(SHORT_DELAY).await;
+
+        assert_command_refused(fleet.replace_volume(false).await);
+        run_replacement(fleet, 1).await;
+
+        assert_write_refused(&guest).await;
+    });
+}
+
+#[test]
+fn refuses_idle_guest_after_write_of_qemu_tool_and_failover() {
+    for is_tool_connected in [false, true] {
+        run_by_name(async |fleet| {
+            let (guest, tool) = write_beside_idle_guest(fleet, ClientKind::Qemu).await;
+            if !is_tool_connected {
+                tool.shut_down();
+                sleep(SHORT_DELAY).await;
+            }
+
+            fleet.pause_gateway(0);
+            run_replacement(fleet, 1).await;
+            recover(fleet).await;
+            tool.shut_down();
+            sleep(SHORT_DELAY).await;
+
+            assert_write_refused(&guest).await;
+        });
+    }
+}
+
+#[test]
+fn moves_guest_away_and_back_without_unlock_after_restart_of_its_gateway() {
+    run_by_name(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        fleet.restart_gateway(0);
+        guest.write(0).await.unwrap();
+        guest.shut_down();
+        sleep(SHORT_DELAY).await;
+        fleet.restart_gateway(0);
+        sleep(LONG_DELAY).await;
+
+        run_replacement(fleet, 1).await;
+
+        fleet.start_writer(0).await;
     });
 }

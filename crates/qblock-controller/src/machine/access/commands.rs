@@ -3,7 +3,7 @@
 use qblock_protocol::message::control::{ControlError, HolderAction};
 use qblock_protocol::{Attachment, AttachmentId, ClaimState, VolumeEntry, guard};
 
-use super::{ClientStatus, Survey, check_no_active_claim, check_unattached};
+use super::{ClientStatus, Survey, check_no_active_claim, check_unattached, restore_closed_claims};
 use crate::machine::catalog::{CommandContext, check_complete};
 use crate::machine::{CommandResult, Output, StateMachine};
 
@@ -26,7 +26,9 @@ impl StateMachine {
             }
             self.revoke_gateway(&mut volume, &gateway_name);
         } else {
-            if !is_forced {
+            if is_forced {
+                restore_closed_claims(&mut volume, ClaimState::Displaced, |_| true);
+            } else {
                 check_unattached(&volume)?;
                 check_no_active_claim(&volume, |claim| claim.is_head())?;
                 if let Some(obstacle) = context.survey.find_responsive_holder(&volume) {
@@ -116,6 +118,9 @@ impl StateMachine {
                 }
                 ClaimState::Displaced | ClaimState::Locked => false,
             },
+        });
+        restore_closed_claims(volume, ClaimState::Locked, |claim| {
+            gateway_name.is_none_or(|name| claim.owner.name == name)
         });
         if volume.holder.as_ref().is_none_or(|it| gateway_name.is_none_or(|name| it.name == name)) {
             self.raise_attach_epoch(volume);

@@ -1,5 +1,6 @@
 //! Who may write to a volume: attachments, claims and transfers (W1 to W6, W9).
 
+mod closed_claims;
 mod commands;
 mod names;
 mod reports;
@@ -16,6 +17,7 @@ use qblock_protocol::message::control::{ControlError, OpenTarget};
 use qblock_protocol::{AttachmentId, Claim, ClaimState, Revision, VolumeEntry, VolumeId, guard};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::closed_claims::restore_closed_claims;
 pub(super) use self::names::retire_snapshot_claims;
 pub(super) use self::reports::ReportSequences;
 pub(crate) use self::survey::{ClientStatus, Survey};
@@ -39,6 +41,7 @@ impl StateMachine {
     /// caller must raise the attach epoch and publish `volume`.
     pub(super) fn revoke_writers(&self, volume: &mut VolumeEntry, state: ClaimState) {
         volume.attachments.clear();
+        volume.closed_claims.clear();
         volume.transfer = None;
         self.mark_claims_stale(volume, state, |_| true);
     }

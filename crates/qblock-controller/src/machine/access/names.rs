@@ -22,6 +22,7 @@ impl StateMachine {
             table.restricted_names.insert(volume.name.clone());
         }
         volume.transfer = None;
+        volume.closed_claims.clear();
         self.publish_gateway_table(table);
     }
 

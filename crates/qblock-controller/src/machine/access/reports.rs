@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use qblock_protocol::message::control::{ClaimChange, ClaimStatus, ReportClaims};
-use qblock_protocol::{Claim, ClaimState, Holder, Revision, Role, VolumeEntry, guard};
+use qblock_protocol::{
+    Claim, ClaimState, ClientHistory, Holder, Revision, Role, VolumeEntry, guard,
+};
 
+use super::closed_claims::reopen_closed_claims;
 use super::set_claim_state;
 use crate::machine::StateMachine;
 
@@ -43,7 +46,11 @@ impl StateMachine {
             match self.find_claimed_volume(change, is_gateway) {
                 Some(volume) => {
                     let updated = volumes.entry(volume.volume_id).or_insert_with(|| volume.clone());
-                    reporter.apply_change(change, &mut updated.claims, Some(volume));
+                    let ended = reporter.apply_change(change, &mut updated.claims, Some(volume));
+                    updated.closed_claims.extend(ended.filter(|claim| {
+                        claim.client_history == ClientHistory::Lost && claim.state.is_active()
+                    }));
+                    reopen_closed_claims(updated);
                 }
                 None if is_gateway => {
                     let table = former_claims
@@ -96,9 +103,12 @@ impl StateMachine {
     /// Ends the selected claims of every volume and former name.
     pub(in crate::machine) fn end_claims(&mut self, is_selected: impl Fn(&Claim) -> bool) {
         let volumes = self.cluster().iter_volumes();
-        let volumes = volumes.filter(|volume| volume.claims.iter().any(&is_selected));
+        let volumes = volumes
+            .filter(|volume| volume.claims.iter().chain(&volume.closed_claims).any(&is_selected));
         let mut volumes: Vec<_> = volumes.map(|volume| VolumeEntry::clone(volume)).collect();
-        volumes.iter_mut().for_each(|volume| volume.claims.retain(|claim| !is_selected(claim)));
+        for claims in volumes.iter_mut().flat_map(|it| [&mut it.claims, &mut it.closed_claims]) {
+            claims.retain(|claim| !is_selected(claim));
+        }
         self.state.publish_volumes(volumes);
         let mut table = self.cluster().gateways().value.clone();
         table.former_claims.values_mut().for_each(|it| it.retain(|claim| !is_selected(claim)));
@@ -114,30 +124,28 @@ impl StateMachine {
 }
 
 fn is_leased(volume: &VolumeEntry, claim: &Claim) -> bool {
-    let may_write = claim.is_head() && !claim.is_read_only && claim.state.is_active();
-    !claim.is_gateway && (!may_write || volume.is_incomplete)
+    !claim.is_gateway && (claim.is_read_only || !claim.state.is_active() || volume.is_incomplete)
 }
 
 impl Reporter<'_> {
-    /// Applies `change` to the `claims` of its name. `volume` has that name, if any does.
+    /// Applies `change` to the `claims` of its name. `volume` has that name, if any does. Returns the
+    /// claim that it has ended.
     fn apply_change(
         &self,
         change: &ClaimChange,
         claims: &mut Vec<Claim>,
         volume: Option<&VolumeEntry>,
-    ) {
+    ) -> Option<Claim> {
         if change.status == ClaimStatus::Ended {
-            return claims.retain(|claim| {
-                (claim.claim_id, &claim.owner) != (change.claim_id, self.session)
-                    || (guard!("W3.lock-outlasts-clients") && claim.state == ClaimState::Locked)
-            });
+            return self.end_claim(change, claims);
         }
         let volume = volume.filter(|volume| {
             !volume.is_deleting()
                 && volume.find_target(change.snapshot_name.as_deref()) == Some(change.target)
         });
-        let Some(claim) = self.find_or_insert_claim(change, claims, volume) else { return };
+        let claim = self.find_or_insert_claim(change, claims, volume)?;
         claim.owner = self.session.clone();
+        claim.client_history = claim.client_history.max(change.client_history);
         let is_stale = match (change.status, volume) {
             (ClaimStatus::Opening | ClaimStatus::Adopted | ClaimStatus::Ended, _) => false,
             (_, None) => {
@@ -158,6 +166,23 @@ impl Reporter<'_> {
         if is_stale {
             set_claim_state(claim, ClaimState::Displaced);
         }
+        None
+    }
+
+    fn end_claim(&self, change: &ClaimChange, claims: &mut Vec<Claim>) -> Option<Claim> {
+        let index = (claims.iter())
+            .position(|claim| (claim.claim_id, &claim.owner) == (change.claim_id, self.session))?;
+        let claim = &mut claims[index];
+        claim.client_history = claim.client_history.max(change.client_history);
+        let needs_unlock = match claim.state {
+            ClaimState::Locked => guard!("W3.lock-outlasts-clients"),
+            ClaimState::Displaced => {
+                guard!("W2.displaced-claim-outlasts-loss")
+                    && claim.client_history == ClientHistory::Lost
+            }
+            ClaimState::Reader | ClaimState::Writer | ClaimState::Standby => false,
+        };
+        (!needs_unlock).then(|| claims.remove(index))
     }
 
     /// `volume` is `None` if the name has another target than that of `change`.
@@ -196,6 +221,7 @@ impl Reporter<'_> {
             target: change.target,
             revision: self.revision,
             state: if is_writer { ClaimState::Writer } else { ClaimState::Reader },
+            client_history: change.client_history,
         });
         claims.last_mut()
     }

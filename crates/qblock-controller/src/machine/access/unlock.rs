@@ -22,6 +22,7 @@ impl StateMachine {
         if volume.is_restricted() {
             self.lift_restrictions(&mut volume, true, survey);
         } else {
+            volume.closed_claims.clear();
             self.end_unlocked_claims(&mut volume, |claim| {
                 survey.get_claim_status(claim) != ClientStatus::Connected
                     || !guard!("W3.unlock-keeps-connected-claim")

@@ -4,7 +4,7 @@ use qblock_protocol::message::control::{AttachWriter, ControlError};
 use qblock_protocol::{AccessRefusal, Claim, ClaimState, VolumeEntry, WriterId, guard};
 
 use super::transfer::{cancel_bare_transfer, complete_transfer};
-use super::{ClientStatus, Survey, find_head_claim, set_claim_state};
+use super::{ClientStatus, Survey, find_head_claim, restore_closed_claims, set_claim_state};
 use crate::machine::catalog::check_complete;
 use crate::machine::{CommandResult, Output, StateMachine};
 
@@ -62,6 +62,10 @@ impl StateMachine {
             }
         }
         if !volume.is_multi_attach {
+            restore_closed_claims(&mut volume, ClaimState::Displaced, |claim| {
+                survey.get_claim_status(claim) == ClientStatus::Silent
+            });
+            volume.closed_claims.clear();
             volume.writer_revision = self.state.get_next_revision();
         }
         if !request.keeps_epoch {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachEpoch, AttachmentId, ClaimId, ExportTarget, HistoryId, Holder, Revision, VolumeId,
-    WriterId,
+    AttachEpoch, AttachmentId, ClaimId, ClientHistory, ExportTarget, HistoryId, Holder, Revision,
+    VolumeId, WriterId,
 };
 
 /// Applies `changes` in order, as one revision. The reply has the entries of the named volumes, and the
@@ -39,6 +39,8 @@ pub struct ClaimChange {
     pub snapshot_name: Option<String>,
     pub target: ExportTarget,
     pub status: ClaimStatus,
+    #[serde(default)]
+    pub client_history: ClientHistory,
 }
 
 /// Each status but `Ended` makes the sender the claim's owner.
@@ -53,7 +55,8 @@ pub enum ClaimStatus {
     Opened { entry_revision: Revision },
     /// Like `Opened`, and the owner has displaced the claim itself (W5).
     Displaced,
-    /// A later session of the gateway takes a recorded claim over. Records no new claim.
+    /// A later session of the gateway takes a recorded claim over, or its `client_history` has grown.
+    /// Records no new claim.
     Adopted,
     /// The claim has no connection and has lost no client. It remains if it is `Locked`, or if the
     /// sender is not its owner.

@@ -89,6 +89,39 @@ fn ends_claim_only_by_its_owner_and_ignores_delayed_report() {
 }
 
 #[test]
+fn restores_closed_claim_only_in_failover_and_forced_command() {
+    assert_states(
+        "open a; write a; reconnect a; close a; ",
+        &[
+            ("open a; write a; close a", "holder:a"),
+            ("revert; force-revert", ""),
+            ("delete; create", ""),
+            ("rename; create", ""),
+            ("attach b; force-attach c", "id:c"),
+            ("open b; write b; silence a; write b", "b:writer holder:b"),
+            ("unlock; force-revert", ""),
+            ("remove a; force-revert", ""),
+            ("silence a; open b; write b", "a:displaced b:writer holder:b"),
+            ("open a; close a; silence a; open b; write b", "a:displaced b:writer holder:b"),
+            ("open a; silence a; open b; write b; close a", "a:displaced b:writer holder:b"),
+            ("open a; force-revert", "a:locked"),
+            ("force-revert", "a:locked"),
+            ("force-detach b; force-detach", "a:locked"),
+            ("force-attach b", "a:displaced id:b"),
+            ("force-delete; create", "a:displaced"),
+            ("force-delete; create; unlock; open a; write a", "a:writer holder:a"),
+        ],
+    );
+    assert_states(
+        "open a; write a; ",
+        &[
+            ("close a; force-revert", ""),
+            ("reconnect a; transfer b; open b; write b; close a; close b; force-revert", ""),
+        ],
+    );
+}
+
+#[test]
 fn displaces_every_other_claim_for_new_writer() {
     assert_states(
         "open a; write a; open b; open c; ",
@@ -358,7 +391,10 @@ fn keeps_transfer_of_id_until_hand_over_withdrawal_or_revocation() {
             ("transfer c !AmbiguousSource; transfer b c", "id:b b>c"),
             ("close a; transfer a; write b; open-id a; write a", "id:a holder:a"),
             ("close b; transfer c", "id:a a>c holder:a"),
-            ("close a; close b; transfer a", "id:a holder:a"),
+            ("close a; close b; transfer a !AmbiguousSource; transfer a a", "id:a holder:a"),
+            // The idle guest can be on either gateway.
+            ("close a; restart b; transfer c !AmbiguousSource; transfer b c", "id:b b>c"),
+            ("silence a; restart b; transfer c !AmbiguousSource", "id:a a>b holder:a"),
             ("force-attach c; write b !AttachmentRevoked", "id:c"),
         ],
     );

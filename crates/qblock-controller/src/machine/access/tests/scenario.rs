@@ -10,7 +10,8 @@ use qblock_protocol::message::control::{
     ReportClaims, VolumeCommand,
 };
 use qblock_protocol::{
-    AttachEpoch, AttachmentId, ClaimId, ExportTarget, Holder, Revision, Role, VolumeEntry, WriterId,
+    AttachEpoch, AttachmentId, ClaimId, ClientHistory, ExportTarget, Holder, Revision, Role,
+    VolumeEntry, WriterId,
 };
 
 use crate::machine::{AdminRequest, ClientStatus, Command, Output, StateMachine, Survey};
@@ -141,6 +142,8 @@ impl Scenario {
             "report" => status = client.claim.as_ref().map(|claim| claim.status),
             "report-displaced" => status = Some(ClaimStatus::Displaced),
             "close" => (client.is_connected, status) = (false, Some(ClaimStatus::Ended)),
+            // The gateway has lost a reconnecting client, and another connection has ended the loss.
+            "reconnect" => client.claim.as_mut().unwrap().client_history = ClientHistory::Lost,
             "lose" => client.is_connected = false,
             "silence" | "resume" => client.is_silent = action == "silence",
             "restart" => client = Client { session_id: client.session_id + 1, ..Client::default() },
@@ -189,6 +192,7 @@ impl Scenario {
             snapshot_name: snapshot_name.map(Into::into),
             target,
             status: ClaimStatus::Opening,
+            client_history: ClientHistory::default(),
         }
     }
 
@@ -237,6 +241,8 @@ impl Scenario {
         let claims = self.machine.cluster().iter_claims();
         survey.claims.extend(claims.map(|(_, it)| (it.claim_id, get_status(&it.owner.name))));
         let Some(volume) = self.machine.cluster().find_volume("disk") else { return survey };
+        let closed_claims = volume.closed_claims.iter();
+        survey.claims.extend(closed_claims.map(|it| (it.claim_id, get_status(&it.owner.name))));
         for attachment in &volume.attachments {
             for name in volume.iter_gateway_names(attachment) {
                 survey
