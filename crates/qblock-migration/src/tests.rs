@@ -11,7 +11,7 @@ use redb::{ReadableDatabase, ReadableTable, TableDefinition};
 use tempfile::TempDir;
 
 use crate::machine::Command;
-use crate::request::Detach;
+use crate::request::{AdminCommand, Detach, VolumeCommand};
 use crate::state::{self, ClusterState, Holder, VolumeEntry};
 use crate::{EarlierCatalog, convert_backup};
 
@@ -62,6 +62,26 @@ fn reaches_snapshot_of_each_format_by_replaying_its_log() {
         );
         assert_eq!(decoded.convert_state().state.volumes[0].snapshots[0].name, "s");
     }
+}
+
+#[test]
+fn replays_forced_revert_of_format_1_without_fence_step_or_lock() {
+    let [mut catalog, _] = load_golden_log(1);
+    let previous = catalog.0.get_volume(VOLUME_ID).unwrap().clone();
+    let revision = catalog.0.cluster().revision();
+    let command = VolumeCommand::Revert { snapshot_name: "s".into(), is_forced: true };
+    let request = (99u64, AdminCommand::Volume { name: "v".into(), command }, 0u64, None::<()>);
+    let request = from_bytes(&to_stdvec(&request).unwrap()).unwrap();
+
+    catalog.0.apply_command(Command::AdministerV1(request)).unwrap();
+
+    let volume = catalog.0.get_volume(VOLUME_ID).unwrap();
+    assert_eq!(
+        (volume.revision, volume.attach_epoch),
+        (revision.next(), previous.attach_epoch.next())
+    );
+    assert_eq!(volume.head_layer_id, previous.head_layer_id.next());
+    assert_eq!(volume.locked_gateways, BTreeSet::new());
 }
 
 #[test]

@@ -46,3 +46,26 @@ impl Backup {
         encode_value(self)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::Backup;
+    use crate::encoding::open_envelope;
+
+    #[test]
+    fn reads_backup_of_earlier_format() {
+        for text in [
+            include_str!("../../../qblock-migration/tests/golden/backup-v1.hex"),
+            include_str!("../../../qblock-migration/tests/golden/backup-v2.hex"),
+        ] {
+            let parse_byte = |index| u8::from_str_radix(&text[index..index + 2], 16).unwrap();
+            let bytes = Vec::from_iter((0..text.trim().len()).step_by(2).map(parse_byte));
+            let cluster_id = postcard::from_bytes(open_envelope(&bytes).unwrap().1).unwrap();
+
+            let backup = Backup::from_bytes(&bytes, cluster_id).unwrap();
+
+            assert_eq!(backup.state.find_volume("odd").unwrap().size_bytes, 500_000_000);
+            assert_eq!(Backup::from_bytes(&backup.to_bytes(), cluster_id).unwrap(), backup);
+        }
+    }
+}
