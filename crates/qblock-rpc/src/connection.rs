@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use qblock_protocol::message::demand::{Demand, DemandKind};
-use qblock_protocol::{Method, Role, VolumeId};
+use qblock_protocol::{Method, Role, VolumeId, guard};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
@@ -372,7 +372,9 @@ impl State {
         if call_id == PROGRESS_CALL_ID {
             self.scheduler.last_progress_time = Some(self.last_reply_time);
         }
-        if self.scheduler.is_in_flight(call_id) {
+        if self.scheduler.is_in_flight(call_id)
+            && (guard!("flow.release-window-of-ended-call") || self.calls.contains_key(&call_id))
+        {
             let feedback = (frame.kind == FrameKind::Reply)
                 .then(|| Feedback::take_trailer(&mut frame.body))
                 .flatten();
@@ -413,7 +415,8 @@ impl State {
                 self.scheduler.get_progress_time(call_id, flow.is_some(), start_time);
             let Some(deadline) = progress_time.checked_add(timeout) else { continue };
             if now >= deadline {
-                is_silent |= now >= self.last_reply_time + timeout;
+                is_silent |= !guard!("flow.only-silence-closes-connection")
+                    || now >= self.last_reply_time + timeout;
                 self.failed_calls.push((call_id, RpcError::TimedOut));
             } else if self.timeout_check_time.is_none_or(|time| deadline < time) {
                 self.timeout_check_time = Some(deadline);

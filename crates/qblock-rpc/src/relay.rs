@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{LocalBoxFuture, select_ok};
-use qblock_protocol::Role;
 use qblock_protocol::message::relay::{DeliverPacket, PollRelay, RELAY_POLL_TIMEOUT};
 use qblock_protocol::timeouts::MAX_RECONNECT_DELAY;
+use qblock_protocol::{Role, guard};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -92,14 +92,18 @@ impl RelayNetwork {
             inboxes: RefCell::default(),
             accept_queue: RefCell::default(),
             packet_queued: Notify::new(),
-            random: RefCell::new(SmallRng::seed_from_u64(seed)),
+            random: RefCell::new(SmallRng::seed_from_u64(
+                guard!("relay.link-ends-with-restart", seed, else 0),
+            )),
         }))
     }
 
     /// Returns a listener that accepts relayed links as well as those of `listener`.
     pub fn extend_listener(&self, listener: Box<dyn Listener>) -> Box<dyn Listener> {
         let (sender, links) = unbounded_channel();
-        self.0.accept_queue.replace(Some(sender));
+        if guard!("relay.comparison-through-reader") {
+            self.0.accept_queue.replace(Some(sender));
+        }
         Box::new(RelayListener { listener, links })
     }
 
@@ -146,7 +150,8 @@ impl RelayNetwork {
     fn verify_packet(&self, signed: &[u8]) -> Option<(PeerIdentity, Packet)> {
         let (message, signature) = postcard::from_bytes::<(&[u8], &[u8])>(signed).ok()?;
         let peer = self.0.network.verify_signature(message, signature)?;
-        (peer.role == Role::Node).then_some((peer, postcard::from_bytes(message).ok()?))
+        (!guard!("relay.only-node-signs") || peer.role == Role::Node)
+            .then_some((peer, postcard::from_bytes(message).ok()?))
     }
 
     fn record_contact(&self, relay_id: u64) {
@@ -340,7 +345,7 @@ impl Link for RelayedLink {
             return;
         }
         let body = Body::Frame([&frame.encode_header()[..], &frame.body].concat());
-        if self.end.send_packet(body).is_none() {
+        if self.end.send_packet(body).is_none() && guard!("relay.full-mailbox-closes-link") {
             // The call that the frame belongs to would otherwise wait for its timeout.
             self.end.remove_inbox();
         }

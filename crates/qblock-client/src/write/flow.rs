@@ -1,9 +1,9 @@
 //! The steps of a write that belong to flow control: the size of its messages and the lag of its
 //! third member.
 
-use qblock_protocol::BLOCK_BYTES;
 use qblock_protocol::message::block::CommitMark;
 use qblock_protocol::message::demand::MIN_PART_BYTES;
+use qblock_protocol::{BLOCK_BYTES, guard};
 use qblock_quorum::Cluster;
 use smallvec::SmallVec;
 
@@ -23,7 +23,7 @@ pub(super) fn split_stripes(cluster: &Cluster, stripes: &mut SmallVec<[StripeWri
             .map_or(usize::MAX, |context| cluster.get_part_bytes(&context.group, key.volume_id));
         let payload_bytes: usize =
             blocks.iter().map(|block| block.proposal.content.count_page_bytes()).sum();
-        let part_count = payload_bytes.div_ceil(window_bytes);
+        let part_count = guard!("flow.splitting", payload_bytes.div_ceil(window_bytes), else 1);
         blocks.chunks(blocks.len().div_ceil(part_count.max(1))).map(StripeWrite::from)
     });
     *stripes = parts.collect();

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qblock_protocol::NodeId;
 use qblock_protocol::message::block::Shortage;
 use qblock_protocol::timeouts::{MIN_SPACE_TIMEOUT, QUORUM_TIMEOUT};
+use qblock_protocol::{NodeId, guard};
 use tokio::time::Instant;
 
 /// What can free the space, from the worst case to the best.
@@ -57,8 +57,15 @@ pub(super) struct SpaceWait {
 
 impl SpaceWait {
     pub fn new(reclamation_timeout: Duration) -> Self {
-        let timeouts =
-            [MIN_SPACE_TIMEOUT.min(reclamation_timeout), reclamation_timeout, QUORUM_TIMEOUT];
+        let timeouts = [
+            guard!(
+                "discard.minimum-wait",
+                MIN_SPACE_TIMEOUT.min(reclamation_timeout),
+                else Duration::ZERO
+            ),
+            reclamation_timeout,
+            QUORUM_TIMEOUT,
+        ];
         Self { start_times: [None; 3], timeouts, freed_slot_totals: BTreeMap::new() }
     }
 

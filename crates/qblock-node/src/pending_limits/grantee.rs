@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qblock_protocol::message::pending_limit::{PendingLimit, SetPendingLimit};
-use qblock_protocol::{Member, NodeId, Revision};
+use qblock_protocol::{Member, NodeId, Revision, guard};
 
 use super::ledger::HeldLimit;
 
@@ -21,14 +21,16 @@ impl Grantee {
     pub fn get_limit(&self, grantor: Member, grantee: Member, group_revision: Revision) -> u32 {
         (self.limits.get(&grantor.node_id))
             .filter(|held| (held.grantor, held.grantee) == (grantor, grantee))
-            .filter(|held| group_revision <= held.limit.revision)
+            .filter(|held| {
+                !guard!("R15.limit-ends-with-partnership") || group_revision <= held.limit.revision
+            })
             .map_or(0, |held| held.limit.version_count)
     }
 
     /// Returns the state after `request`, or `None` if its grantor is an outdated incarnation.
     pub fn handle_set_limit(&mut self, request: SetPendingLimit) -> Option<HeldLimit> {
         let held = self.open_limit(request.grantor, request.grantee)?;
-        if held.sequence == request.expected_sequence {
+        if !guard!("R15.ignore-delayed-limit") || held.sequence == request.expected_sequence {
             (held.limit, held.is_suspended) = (request.limit, false);
             held.sequence += 1;
         }
@@ -38,7 +40,9 @@ impl Grantee {
     /// Raises the sequence each time, because the grantor may have sent a limit for the present one.
     pub fn handle_suspend(&mut self, grantor: Member, grantee: Member) -> Option<HeldLimit> {
         let held = self.open_limit(grantor, grantee)?;
-        (held.limit.version_count, held.is_suspended) = (0, true);
+        if guard!("R15.suspension") {
+            (held.limit.version_count, held.is_suspended) = (0, true);
+        }
         held.sequence += 1;
         Some(*held)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qblock_protocol::message::pending_limit::{LimitReport, LimitSuspension, PendingLimit};
-use qblock_protocol::{Member, NodeId, Revision};
+use qblock_protocol::{Member, NodeId, Revision, guard};
 use tokio::time::Instant;
 
 use super::ledger::{IssuedLimit, LimitChange};
@@ -99,7 +99,10 @@ impl Grantor {
     pub fn is_suspension_current(&self, suspension: LimitSuspension) -> bool {
         (self.accounts.get(&suspension.grantee.node_id))
             .filter(|account| account.issued.grantee == suspension.grantee)
-            .is_none_or(|account| account.issued.expected_sequence < suspension.sequence)
+            .is_none_or(|account| {
+                !guard!("R15.ignore-outdated-suspension")
+                    || account.issued.expected_sequence < suspension.sequence
+            })
     }
 
     /// Returns a partner that does not reply, and the slots that stay retained for it.
@@ -164,7 +167,9 @@ impl Grantor {
         let (mut actions, mut next_time) = (Vec::new(), None);
         if self.inherited_slots > 0
             && !self.accounts.is_empty()
-            && self.accounts.values().all(|account| account.report.is_some())
+            && self.accounts.values().all(|account| {
+                !guard!("R15.inherited-slots-await-reports") || account.report.is_some()
+            })
         {
             actions.push(Action::ReleaseInherited(std::mem::take(&mut self.inherited_slots)));
         }

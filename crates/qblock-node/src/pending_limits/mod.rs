@@ -17,7 +17,7 @@ use qblock_protocol::message::pending_limit::{
     SuspendPendingLimit,
 };
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{ClusterState, GroupEntry, GroupId, Member, StateUpdate};
+use qblock_protocol::{ClusterState, GroupEntry, GroupId, Member, StateUpdate, guard};
 use qblock_store::{LogSequence, SpaceClass, SpaceUsage};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -62,7 +62,9 @@ impl PendingLimits {
             Grantor::new(&ledger.issued, ledger.inherited_slots, revision, Instant::now());
         let grantee = Grantee::new(ledger.held.clone());
         drop(ledger);
-        replica.store.set_retained_slots(grantor.count_retained_slots());
+        if guard!("R15.restart-retains-slots") {
+            replica.store.set_retained_slots(grantor.count_retained_slots());
+        }
         Self {
             replica,
             grantee: RefCell::new(grantee),
@@ -85,7 +87,8 @@ impl PendingLimits {
         let total_count = store.count_unreplicated_versions() + version_count;
         group.iter_participants().filter(|&partner| partner != member).all(|partner| {
             let limit = self.grantee.borrow().get_limit(partner, member, group.revision);
-            total_count <= limit
+            !guard!("R15.pending-limit")
+                || total_count <= limit
                 || self.count_shared_versions(&state, member, partner) + version_count <= limit
                 || state.is_member_lost(partner)
         })
@@ -171,7 +174,9 @@ impl PendingLimits {
         let grantee = self.replica.identity.get_member()?;
         let held = self.grantee.borrow_mut().handle_suspend(request.grantor, grantee)?;
         self.replica.journal.append(Change::Limits(LimitChange::SetHeld(held)));
-        self.replica.log.wait_until_metadata_durable().await;
+        if guard!("R15.suspension-awaits-sync") {
+            self.replica.log.wait_until_metadata_durable().await;
+        }
         Some(LimitSuspension { grantee, sequence: held.sequence })
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use qblock_protocol::message::rows::RowGrant;
-use qblock_protocol::{BLOCKS_PER_STRIPE, MAX_WRITE_STRIPES, Member, NodeId};
+use qblock_protocol::{BLOCKS_PER_STRIPE, MAX_WRITE_STRIPES, Member, NodeId, guard};
 
 use super::balance::{Balance, RowClaim, SpentLayer};
 use super::ledger::{HeldGrant, RowLedger};
@@ -137,7 +137,9 @@ impl Grantee {
         }
         claim.add_row(&balance);
         let journal_total = ledger.held[&grantor.node_id].grant.spent_total;
-        if journal_total < balance.borrow().get_claimed_total() {
+        if journal_total < balance.borrow().get_claimed_total()
+            && guard!("R16.spent-rows-are-durable")
+        {
             let held = balance.borrow().to_held_grant(row_count / JOURNAL_MARGIN_DIVISOR);
             self.actions.push_back(GranteeAction::StoreBalance(held));
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use qblock_protocol::message::rows::{RowAccount, RowGrant};
 use qblock_protocol::timeouts::MIN_SPACE_TIMEOUT;
-use qblock_protocol::{Member, NodeId};
+use qblock_protocol::{Member, NodeId, guard};
 use qblock_store::SpaceUsage;
 use tokio::time::Instant;
 
@@ -96,7 +96,7 @@ impl Grantor {
 
     /// Lets a grant exceed its share, which on a small node can be less than one request needs.
     pub fn handle_demand(&mut self, grantee_id: NodeId, row_count: u32, now: Instant) {
-        if row_count > 0 {
+        if row_count > 0 && guard!("space.grant-follows-demand") {
             let (demand, expiry_time) = self.demands.entry(grantee_id).or_insert((0, now));
             (*demand, *expiry_time) = (row_count.max(*demand), now + MIN_SPACE_TIMEOUT);
         }

@@ -7,7 +7,7 @@ use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitMark, Prepare, Proposal,
     VoteHeader, WriteReply,
 };
-use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry};
+use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry, guard};
 use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError, WrittenBlocks};
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -70,7 +70,15 @@ pub(super) async fn handle_prepare(
         spent_claim.into_iter().for_each(|claim| claim.spend_rows(key));
         Ok(acceptor.entries.get_block_state(key))
     });
-    Ok(PendingVote::new(acceptor.store.get_block_sequence(key), result, None))
+    Ok(PendingVote::new(
+        guard!(
+            "R3.promise-awaits-sync",
+            acceptor.store.get_block_sequence(key),
+            else Default::default()
+        ),
+        result,
+        None,
+    ))
 }
 
 /// One [`Accept`] between its arrival and its reply.
@@ -124,7 +132,10 @@ pub(super) async fn handle_accept(session: &Session, request: Accept) -> Pending
     let written_blocks = write_blocks_ahead(acceptor, &proposals, &spaces).await;
     acceptor.log.wait_for_space(proposals.len(), patch_bytes).await;
     let entry_bytes = (proposals.len() - 1) * MAX_PENDING_ENTRY_BYTES;
-    if patch_bytes > 0 && !acceptor.store.can_hold_pending_patches(patch_bytes + entry_bytes) {
+    if guard!("key-order.patch-awaits-log-share")
+        && patch_bytes > 0
+        && !acceptor.store.can_hold_pending_patches(patch_bytes + entry_bytes)
+    {
         // Other requests have taken the log's share of patches meanwhile. A refusal would also cost
         // the patches behind these their bases.
         Box::pin(acceptance.expand_patches(&mut proposals, &mut spaces)).await;
@@ -162,7 +173,11 @@ pub(super) async fn handle_accept(session: &Session, request: Accept) -> Pending
         is_persisted_only,
         freed_slot_total: 0,
     };
-    Ok(PendingVote::new(sequence, reply, Some(arrival_time)))
+    Ok(PendingVote::new(
+        guard!("R1.accept-awaits-sync", sequence, else Default::default()),
+        reply,
+        Some(arrival_time),
+    ))
 }
 
 /// Makes the whole blocks that have a slot durable, so that other requests' syncs do not wait for them.
@@ -297,7 +312,8 @@ impl Acceptance<'_> {
             AcceptMode::Replicated => AcceptKind::Replicated,
             AcceptMode::Limited
                 if version_count > 0
-                    && !acceptor.pending_limits.permits_versions(group_id, version_count) =>
+                    && (!guard!("R15.one-phase-within-limit")
+                        || !acceptor.pending_limits.permits_versions(group_id, version_count)) =>
             {
                 persist_only()
             }
@@ -323,7 +339,9 @@ impl Acceptance<'_> {
                 || record.kind == RecordKind::Tombstone
                 || (state.record == record && (state.is_committed || state.is_replicated)))
         {
-            kind = AcceptKind::Replicated;
+            if guard!("R15.write-back-is-replicated") {
+                kind = AcceptKind::Replicated;
+            }
         }
         match space.and_then(|space| self.store_proposal(proposal, kind, space)) {
             Err(_)
@@ -359,7 +377,9 @@ impl Acceptance<'_> {
         match &result {
             Ok(_) => {
                 if let Some(claim) = space.claim {
-                    acceptor.admission.hold_rows(key, ballot, claim, self.arrival_time);
+                    if guard!("R16.missed-key-spends-row") {
+                        acceptor.admission.hold_rows(key, ballot, claim, self.arrival_time);
+                    }
                 }
             }
             // The write stays admitted (R2), so its space is kept for the repeated proposal.

@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use qblock_protocol::message::block::{CommitMark, CreditGrant, ReleaseExpiredSlots};
-use qblock_protocol::{Ballot, BlockKey, Member, Version};
+use qblock_protocol::{Ballot, BlockKey, Member, Version, guard};
 use qblock_store::SpaceClass;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -129,7 +129,9 @@ impl WriteAdmission {
         let timeout = self.replica.config.credit_timeout;
         self.expire_space(|credits| credits.is_recall_overdue(timeout, now), now);
         self.visit_sessions(|space| space.credits.recall_unspent(now));
-        self.credits_recalled.notify_waiters();
+        if guard!("stall.credit-recall") {
+            self.credits_recalled.notify_waiters();
+        }
     }
 
     /// Keeps the claim of a key that was just stored until its commit marks settle it.

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
-use qblock_protocol::BlockKey;
+use qblock_protocol::{BlockKey, guard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -41,7 +41,9 @@ impl KeyLocks {
                 Entry::Occupied(mut entry) => {
                     let (sender, receiver) = oneshot::channel();
                     entry.get_mut().push_back(sender);
-                    receivers.push(receiver);
+                    if guard!("key-order.patch-follows-base") {
+                        receivers.push(receiver);
+                    }
                 }
             }
         }

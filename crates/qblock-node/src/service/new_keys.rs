@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use qblock_protocol::message::block::CommitMark;
-use qblock_protocol::{Ballot, BlockKey};
+use qblock_protocol::{Ballot, BlockKey, guard};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -53,7 +53,7 @@ impl<C> NewKeys<C> {
             return None;
         }
         let (.., claim) = self.claims.remove(&mark.key)?;
-        (!mark.is_stored_by_all).then_some(claim)
+        (!guard!("R16.stored-key-spends-no-row") || !mark.is_stored_by_all).then_some(claim)
     }
 
     pub fn take_claims(&mut self, min_age: Duration, now: Instant) -> Vec<(BlockKey, C)> {

@@ -7,7 +7,7 @@ use qblock_protocol::message::block::{
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
     BlockKey, BlockState, GroupId, LayerId, PayloadStatus, RecordKind, StripeIndex, VolumeEntry,
-    VolumeId,
+    VolumeId, guard,
 };
 use qblock_store::{ReadError, Scope};
 use rustc_hash::FxHashSet;
@@ -80,7 +80,11 @@ async fn read_blocks(
     if let Some(read_bytes) = read_bytes {
         replica.activity.record_read(volume_id, read_bytes);
     }
-    Ok(PendingVote::from_query(sequence, reply, read_bytes.map(|_| start_time)))
+    Ok(PendingVote::from_query(
+        guard!("R1.read-awaits-sync", sequence, else Default::default()),
+        reply,
+        read_bytes.map(|_| start_time),
+    ))
 }
 
 /// The blocks of a deleted snapshot may be dropped, and must not be reported as holes.
@@ -89,7 +93,7 @@ fn check_top_layer(
     volume: &VolumeEntry,
     top_layer_id: LayerId,
 ) -> Result<(), VoteError> {
-    if !volume.is_top_layer(top_layer_id) {
+    if guard!("layers.refuse-deleted-snapshot") && !volume.is_top_layer(top_layer_id) {
         return Err(replica.voter.create_sender_behind(None, Some(volume.volume_id)));
     }
     Ok(())

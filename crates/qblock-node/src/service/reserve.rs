@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_protocol::message::block::{
     Admission, BlockError, Proposal, RowRefusal, Shortage, VoteHeader,
 };
-use qblock_protocol::{BallotRejected, BlockKey, Content, GroupEpoch, Member, RecordKind};
+use qblock_protocol::{BallotRejected, BlockKey, Content, GroupEpoch, Member, RecordKind, guard};
 use qblock_store::{Reservation, SpaceClass, SpaceUsage, Store, WriteError};
 use tokio::time::Instant;
 
@@ -35,7 +35,8 @@ pub(super) fn is_new_key(
     key: BlockKey,
     stored_epoch: Option<GroupEpoch>,
 ) -> bool {
-    stored_epoch < Some(header.group_epoch) && store.get_state(key).is_none()
+    !guard!("R14.discard-needs-no-row")
+        || stored_epoch < Some(header.group_epoch) && store.get_state(key).is_none()
 }
 
 /// Returns whether the sender spent a credit for `proposal`, if it spent any for its request.
@@ -57,14 +58,19 @@ pub(super) fn select_class(
     let replaces_payload =
         proposal.committed_ballot.is_some() || matches!(proposal.content, Content::Patch { .. });
     match admission {
-        _ if store.has_slot(proposal.key) => SpaceClass::Overwrite,
+        _ if store.has_slot(proposal.key) && guard!("space.overwrite-share") => {
+            SpaceClass::Overwrite
+        }
         Admission::Unreserved | Admission::Reserved
-            if acceptor.entries.frees_lower_slot(proposal.key) =>
+            if acceptor.entries.frees_lower_slot(proposal.key)
+                && guard!("space.layer-overwrite") =>
         {
             SpaceClass::LayerOverwrite
         }
         // The repair of the version that this node missed would take the same slot.
-        Admission::Unreserved if replaces_payload => SpaceClass::MissedOverwrite,
+        Admission::Unreserved if replaces_payload && guard!("stall.missed-overwrite-class") => {
+            SpaceClass::MissedOverwrite
+        }
         Admission::Unreserved => SpaceClass::NewBlock,
         Admission::Reserved => SpaceClass::AdmittedWrite,
         Admission::WriteBack(_) | Admission::Repair => SpaceClass::Repair,
@@ -146,7 +152,7 @@ fn check_expired_rows(acceptor: &Acceptor, grantor: Member) -> Result<(), RowRef
 
 /// Admits a new key that has no slot, and so no reserved row of this node's own table.
 pub(super) fn check_spare_row(acceptor: &Acceptor) -> Result<(), BlockError> {
-    if acceptor.store.count_spare_rows() > 0 {
+    if !guard!("R16.tombstone-needs-spare-row") || acceptor.store.count_spare_rows() > 0 {
         Ok(())
     } else {
         Err(refuse_for_space(acceptor, false))
@@ -161,6 +167,7 @@ pub(super) fn check_reserve_rows(acceptor: &Acceptor, key: BlockKey) -> Result<(
         || usage.max_row_count.saturating_sub(usage.row_count)
             > acceptor.config.store.count_reserve_rows() + acceptor.rows.count_claims()
         || acceptor.entries.frees_lower_slot(key)
+        || !guard!("space.reserve-rows")
     {
         return Ok(());
     }

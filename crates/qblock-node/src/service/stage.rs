@@ -10,7 +10,9 @@ use qblock_protocol::message::block::{
     VoteHeader, VoteResult, WriteReply,
 };
 use qblock_protocol::timeouts::FAILING_WRITE_AGE;
-use qblock_protocol::{BLOCKS_PER_STRIPE, BlockKey, Content, REPLICA_COUNT, Role, VolumeEntry};
+use qblock_protocol::{
+    BLOCKS_PER_STRIPE, BlockKey, Content, REPLICA_COUNT, Role, VolumeEntry, guard,
+};
 use qblock_store::{LogSequence, Reservation, SpaceClass, WriteError};
 use tokio::time::Instant;
 
@@ -91,7 +93,8 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
 
 fn needs_slot(acceptor: &Acceptor, proposal: &Proposal) -> bool {
     let has_base = matches!(proposal.content, Content::Patch { base_version, .. }
-        if acceptor.store.has_payload(proposal.key, base_version));
+        if !guard!("R2.patch-needs-base-payload")
+            || acceptor.store.has_payload(proposal.key, base_version));
     !has_base && lacks_payload(&acceptor.store, proposal)
 }
 
@@ -151,7 +154,7 @@ fn record_wait(
         }
     }
     let mut queue = acceptor.admission.space_queue.borrow_mut();
-    if age.is_zero() || is_hopeless {
+    if !guard!("space.ordered-waiting") || age.is_zero() || is_hopeless {
         queue.remove_write(first.key);
     } else {
         queue.insert_write(first.key, age, EarlierDemand { slots, is_blocked }, Instant::now());
@@ -215,10 +218,12 @@ impl StageContext<'_> {
         };
         let (needed_slots, settled_slots) = (needed_slots.max(1), store.count_settled_slots(class));
         let withheld_slots = store.count_withheld_slots(SpaceClass::NewBlock);
-        let is_in_flight = needed_slots <= settled_slots;
+        let is_in_flight = guard!("stall.wait-for-work-in-flight") && needed_slots <= settled_slots;
         let is_withheld = needed_slots <= settled_slots + withheld_slots;
         if is_withheld && !is_in_flight {
-            acceptor.pending_limits.recall_borrowed_slots();
+            if guard!("stall.recall-borrowed-slots") {
+                acceptor.pending_limits.recall_borrowed_slots();
+            }
         }
         // A repair or replacement can end with fewer slots than are kept for it.
         let kept_slots = withheld_slots + store.get_usage().missing_copy_slots;

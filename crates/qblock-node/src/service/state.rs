@@ -40,7 +40,7 @@ pub(super) async fn handle_push_state(
         }
     }
     // A gateway could invent a revision or an epoch, or an entry that permits a drop.
-    if peer.role != Role::Gateway {
+    if !guard!("signed.refuse-unsigned-entries") || peer.role != Role::Gateway {
         merge_pushed_update(replica, peer.role, update);
     }
     replica.log.wait_until_metadata_durable().await;
@@ -75,7 +75,7 @@ fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {
     // A node without a map takes the first complete one, which must have this cluster's size.
     update.group_count = replica.config.store.group_count;
     // No request depends on a deletion, setting or revocation, so only their authors may push them.
-    if !matches!(role, Role::Controller | Role::Admin) {
+    if guard!("signed.node-deletes-no-volume") && !matches!(role, Role::Controller | Role::Admin) {
         (update.deleted_volumes, update.settings, update.revocations) = (None, None, None);
         (update.pools, update.gateways, update.revision) = (None, None, Revision::ZERO);
     }

@@ -7,10 +7,10 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use qblock_protocol::Method;
 use qblock_protocol::message::block::{Vote, VoteError, VoteResult};
 use qblock_protocol::message::position::WitnessIds;
 use qblock_protocol::message::session::LogPosition;
+use qblock_protocol::{Method, guard};
 use qblock_rpc::Responder;
 use qblock_store::LogSequence;
 use tokio::sync::Notify;
@@ -57,7 +57,10 @@ impl<T> SequenceQueue<T> {
     }
 
     fn pop_durable_vote(&mut self, position: LogPosition) -> Option<PendingVote<T>> {
-        self.0.pop_front_if(|vote| vote.sequence.get() <= position.sequence)
+        self.0.pop_front_if(|vote| {
+            !guard!("vote-queue.vote-awaits-its-sequence")
+                || vote.sequence.get() <= position.sequence
+        })
     }
 }
 

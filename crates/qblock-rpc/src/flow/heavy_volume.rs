@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use qblock_protocol::message::demand::MAX_SMALL_COST_BYTES;
-use qblock_protocol::{PAGE_BYTES, VolumeId};
+use qblock_protocol::{PAGE_BYTES, VolumeId, guard};
 use rustc_hash::FxHashMap;
 
 use super::window::{INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES};
@@ -78,11 +78,13 @@ impl HeavyVolumeLimiter {
         let has_heavy_volume = self.max_recent_cost * 3 >= self.total_recent_cost
             && self.max_recent_cost >= RECENT_INTERVAL_COUNT * MIN_WINDOW_BYTES;
         // These steps balance when one interval in twenty-five delays the light volumes.
-        let window_bytes = if has_heavy_volume && delayed_count * 16 > light_count {
-            self.window_bytes.min(INITIAL_WINDOW_BYTES) * 2 / 3
-        } else {
-            self.window_bytes + self.window_bytes / 64
-        };
+        let window_bytes =
+            if has_heavy_volume && guard!("flow.shared-window") && delayed_count * 16 > light_count
+            {
+                self.window_bytes.min(INITIAL_WINDOW_BYTES) * 2 / 3
+            } else {
+                self.window_bytes + self.window_bytes / 64
+            };
         self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
 }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use qblock_protocol::guard;
 use tokio::time::Instant;
 
 use super::window::{AdaptiveWindow, IDLE_WINDOW_BYTES, MIN_ADJUSTMENT_INTERVAL};
@@ -91,7 +92,11 @@ impl PathWindow {
             let delay = interval.min_time - self.base_time;
             self.window.min_bytes =
                 (MIN_WINDOW_BYTES * sample.waiting_count.max(1)).min(IDLE_WINDOW_BYTES);
-            self.window.adjust(delay, interval.peak_cost, STEP_BYTES * sample.volume_count);
+            self.window.adjust(
+                guard!("flow.path-window", delay, else Duration::ZERO),
+                interval.peak_cost,
+                STEP_BYTES * sample.volume_count,
+            );
             *interval = Interval::new(now);
         }
     }

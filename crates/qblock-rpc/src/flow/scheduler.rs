@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::demand::{Demand, MAX_SMALL_COST_BYTES, MIN_PART_BYTES};
 use qblock_protocol::timeouts::{SILENT_MEMBER_TIMEOUT, TARGET_REPLICA_LAG};
-use qblock_protocol::{QUORUM_SIZE, REPLICA_COUNT, VolumeId};
+use qblock_protocol::{QUORUM_SIZE, REPLICA_COUNT, VolumeId, guard};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -348,7 +348,9 @@ impl<T> Scheduler<T> {
     ) -> Instant {
         let own_time = match self.sent_requests.get(&call_id) {
             Some(request) => request.send_time,
-            None if is_flow_controlled => self.last_reply_time.max(start_time),
+            None if is_flow_controlled && guard!("flow.progress-extends-timeout") => {
+                self.last_reply_time.max(start_time)
+            }
             None => start_time,
         };
         self.last_progress_time.map_or(own_time, |time| time.max(own_time))
@@ -399,7 +401,7 @@ impl<T> Scheduler<T> {
         let queue = &mut self.volumes.get_mut(&volume_id)?.queue;
         let must_wait = queue.add_waiting_write(ticket, cost, share_bytes, now);
         self.update_volume(volume_id);
-        must_wait.then_some(ticket)
+        must_wait.then_some(ticket).filter(|_| guard!("flow.bounded-lag"))
     }
 
     /// If the node has stalled, releases the volume's waiting writes, skips the third copies beyond

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use qblock_protocol::guard;
 use qblock_protocol::message::demand::Demand;
 use qblock_protocol::timeouts::MAX_REPLICA_LAG;
 use tokio::time::Instant;
@@ -103,7 +104,8 @@ impl<T> VolumeQueue<T> {
 
     /// Removes the request that is sent next.
     pub fn pop_request(&mut self, prefers_oldest: bool) -> Option<QueuedRequest<T>> {
-        let index = if prefers_oldest { 0 } else { self.find_required_index() };
+        let index =
+            if prefers_oldest || !guard!("flow.priority") { 0 } else { self.find_required_index() };
         let request = self.remove_request(index)?;
         if let Some(allowance) = &mut self.stall_allowance
             && request.quorum_time.is_some()
@@ -125,6 +127,7 @@ impl<T> VolumeQueue<T> {
             if self.requests[earlier_index]
                 .demand
                 .overlaps(&self.requests[index].demand.block_indexes)
+                && guard!("flow.block-order")
             {
                 index = earlier_index;
             }

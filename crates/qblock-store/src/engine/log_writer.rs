@@ -7,7 +7,7 @@ use std::{io, mem};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use qblock_disk::AlignedBuffer;
-use qblock_protocol::PAGE_BYTES;
+use qblock_protocol::{PAGE_BYTES, guard};
 use tokio::time::{Instant, sleep};
 
 use super::Engine;
@@ -80,7 +80,7 @@ impl Engine {
             }
         }
         // Recovery can then treat a checksum mismatch in them as damage.
-        if !attachments.are_copied {
+        if !attachments.are_copied && guard!("R17.frame-awaits-payload") {
             self.files.data.write_durably(mem::take(&mut extents), MAX_WRITES_PER_FRAME).await?;
         }
         extents.extend(frame_extents);

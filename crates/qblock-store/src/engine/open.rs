@@ -96,10 +96,16 @@ pub(crate) async fn open_engine(
         files.write_superblock(&mut superblock).await?;
     }
     // A frame that is torn at an invalid sector would otherwise count as damaged.
-    let damaged_pages = log.damaged_pages.iter().map(|&start| start..start + PAGE_BYTES as u64);
+    let damaged_pages = log
+        .damaged_pages
+        .iter()
+        .filter(|_| guard!("R17.rewrite-damaged-free-space"))
+        .map(|&start| start..start + PAGE_BYTES as u64);
     files.format_log_extents(&Vec::from_iter(damaged_pages)).await?;
     let mut extents = Vec::new();
-    for (_, slot_index, block) in &log.unproven_blocks {
+    for (_, slot_index, block) in
+        log.unproven_blocks.iter().filter(|_| guard!("R17.write-copied-blocks"))
+    {
         files.collect_extents(*slot_index, block, &mut extents);
     }
     files.data.write_durably(extents, 0).await?;

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use futures::{StreamExt, stream};
-use qblock_protocol::{BlockKey, PAGE_BYTES, Pages};
+use qblock_protocol::{BlockKey, PAGE_BYTES, Pages, guard};
 
 use super::files::{Files, split_transfers};
 use crate::LogSequence;
@@ -92,7 +92,8 @@ impl ReplayedLog {
             self.overlay.apply_entry(entry, encoded_bytes, end.position, sequence);
         }
         self.boundaries.push_back(frame.get_end());
-        if header.last_sequence > end.sequence
+        if !guard!("R14.restart-needs-no-log-space")
+            || header.last_sequence > end.sequence
             || header.proven_sequence > self.proven_sequence
             || header.row_digest != end.row_digest
         {
@@ -165,7 +166,7 @@ async fn replay_frames(
     log.boundaries.truncate(log.needed_count);
     log.add_proof(scanner.proven_sequence.max(superblock.durable_sequence));
     log.open_count = scanner.open_count;
-    log.is_damaged |= scanner.end == Some(LogEnd::Damaged);
+    log.is_damaged |= scanner.end == Some(LogEnd::Damaged) && guard!("R17.report-damaged-log");
     log.damaged_pages = scanner.damaged_pages;
     Ok(log)
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use qblock_protocol::{BLOCK_BYTES, PageMask, Pages, Version};
+use qblock_protocol::{BLOCK_BYTES, PageMask, Pages, Version, guard};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -95,7 +95,9 @@ impl Engine {
                 self.move_blocks_below(SlotIndex(target_slots)).await;
             }
             // Recovery must find the state for which `target_slots` suffices (R15).
-            self.flush().await?;
+            if guard!("R15.shrink-awaits-durable-release") {
+                self.flush().await?;
+            }
             while self.truncate_free_slots(target_slots).await? {
                 sleep(TRUNCATION_INTERVAL).await;
             }

@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::{Ballot, BlockState, PageMask, Pages, PayloadStatus, RecordKind, Version};
+use qblock_protocol::{
+    Ballot, BlockState, PageMask, Pages, PayloadStatus, RecordKind, Version, guard,
+};
 use smallvec::SmallVec;
 
 use crate::format::{PendingPayload, PendingVersion, RowIndex, SlotIndex};
@@ -31,7 +33,9 @@ impl Entry {
     pub fn get_state(&self) -> BlockState {
         let mut state = self.base;
         for pending in &self.pending {
-            state.prepared = state.prepared.max(pending.ballot);
+            if guard!("R15.persist-promises") {
+                state.prepared = state.prepared.max(pending.ballot);
+            }
             if pending.accepted_ballot > state.ballot {
                 state.ballot = pending.accepted_ballot;
                 state.record = pending.record;
@@ -118,7 +122,8 @@ impl Entry {
     pub fn is_base_reused_above(&self, ballot: Ballot) -> bool {
         let is_reuse = |pending: &PendingVersion| {
             pending.record == self.base.record
-                || matches!(pending.payload, PendingPayload::Patch { .. })
+                || (guard!("R15.commit-keeps-patch-base")
+                    && matches!(pending.payload, PendingPayload::Patch { .. }))
         };
         self.slot_index.is_some()
             && self.base.ballot < ballot

@@ -2,7 +2,7 @@
 
 use std::collections::BinaryHeap;
 
-use qblock_protocol::{BlockKey, GroupId, StripeIndex, VolumeId};
+use qblock_protocol::{BlockKey, GroupId, StripeIndex, VolumeId, guard};
 
 use super::demotion_queue::QueueItem;
 use super::stripe_map::to_stripe_layer_key;
@@ -16,7 +16,10 @@ impl Index {
         let group_id = key.compute_group_id(self.group_count);
         let (class, surplus_generation) = match self.surplus_groups.get(&group_id) {
             _ if is_cached => (CopyClass::Cached, None),
-            Some(group) => (CopyClass::Surplus, Some(group.generation)),
+            Some(group) => (
+                CopyClass::Surplus,
+                Some(group.generation).filter(|_| guard!("R12.promotion-changes-generation")),
+            ),
             None => (CopyClass::Required, None),
         };
         let version = entry.get_state().record.version;

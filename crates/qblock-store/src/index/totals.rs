@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Add, RangeInclusive, Sub};
 
-use qblock_protocol::{BlockKey, GroupId, LayerId, PayloadStatus, RecordKind, VolumeId};
+use qblock_protocol::{BlockKey, GroupId, LayerId, PayloadStatus, RecordKind, VolumeId, guard};
 use rustc_hash::FxHashMap;
 
 use super::Entry;
@@ -33,8 +33,10 @@ impl Contribution {
             incomplete_count: (state.payload_status != PayloadStatus::Present).into(),
         };
         let pending_slots = counts.slot_count.saturating_sub(1);
-        let discarded_slots =
-            (counts.slot_count > 0 && state.record.kind != RecordKind::Payload).into();
+        let discarded_slots = (counts.slot_count > 0
+            && guard!("discard.count-pending-tombstones")
+            && state.record.kind != RecordKind::Payload)
+            .into();
         let (unreplicated_count, digest) =
             (entry.count_unreplicated(), compute_entry_digest(key, &state));
         Self { counts, pending_slots, discarded_slots, unreplicated_count, digest }

@@ -1,6 +1,6 @@
 //! The guarded drop (R11, R12), and the one function that frees payload.
 
-use qblock_protocol::{AttachEpoch, RecordKind};
+use qblock_protocol::{AttachEpoch, RecordKind, guard};
 
 use super::State;
 use crate::format::LogEntry;
@@ -28,7 +28,9 @@ impl State {
         let copy_key = CopyKey { key, is_cached: class == CopyClass::Cached };
         let entry = self.index.get_copy(copy_key).ok_or(DropError::NotFound { key })?;
         // Selecting again compares version, generation and class at once (R12).
-        let reason = if self.index.select_copy(copy_key) == Some(candidate) {
+        let reason = if !guard!("R12.drop-checks-generation")
+            || self.index.select_copy(copy_key) == Some(candidate)
+        {
             check_evidence(&candidate, &entry, evidence, self.config.group_count)
                 .ok_or(DropError::InvalidEvidence { key, class, evidence })
         } else {
@@ -105,7 +107,8 @@ fn check_evidence(
         DropEvidence::SupersededByJoin { group_id, replica_set, joining } => {
             let is_superseded = key.compute_group_id(group_count) == group_id
                 && class != CopyClass::Cached
-                && !replica_set.contains(&joining);
+                && (!guard!("R11.member-keeps-copy-during-join")
+                    || !replica_set.contains(&joining));
             is_superseded.then_some(DropReason::Superseded)
         }
     }

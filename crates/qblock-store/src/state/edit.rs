@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::{Ballot, BlockKey, BlockState, PAGE_BYTES, PageMask, Pages};
+use qblock_protocol::{Ballot, BlockKey, BlockState, PAGE_BYTES, PageMask, Pages, guard};
 use smallvec::SmallVec;
 
 use super::State;
@@ -87,7 +87,9 @@ impl State {
         });
         // The log has borrowed the reserved slot, or an abandoned write to it has not ended.
         let slot_index = slot_index.ok_or(WriteError::Busy { resource: "free slots" })?;
-        if reservation.split_off(1).is_layer_overwrite() {
+        if reservation.split_off(1).is_layer_overwrite()
+            && guard!("space.layer-overwrite-spares-write-back-share")
+        {
             self.index.mark_layer_overwrite(key);
         }
         let checksums = Checksums::from_pages(PageMask::ALL, block);

@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::mem;
 use std::ops::Range;
 
-use qblock_protocol::{PAGE_BYTES, PageMask};
+use qblock_protocol::{PAGE_BYTES, PageMask, guard};
 use rustc_hash::FxHashSet;
 
 use super::cache::{PayloadCache, create_table_cache};
@@ -50,7 +50,9 @@ impl StateLoader {
         }
         let mut slots = Allocator::new(superblock.slot_count);
         let lent_indexes = superblock.log_extents.iter_slot_runs(superblock.layout).flatten();
-        lent_indexes.for_each(|index| slots.lend(index));
+        lent_indexes
+            .filter(|_| guard!("R14.start-restores-borrowed-slots"))
+            .for_each(|index| slots.lend(index));
         Self {
             superblock: superblock.clone(),
             overlay,

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use qblock_protocol::BLOCK_BYTES;
+use qblock_protocol::{BLOCK_BYTES, guard};
 use tokio::time::Instant;
 
 use super::State;
@@ -49,7 +49,11 @@ impl State {
         match allocator.lent_count() {
             0 => 0,
             lent_slots if self.loan.is_ending || self.is_above_quota() => lent_slots,
-            _ if allocator.count_unlent_free() >= min_free_slots => 0,
+            _ if allocator.count_unlent_free() >= min_free_slots
+                || !guard!("R14.log-returns-borrowed-slots") =>
+            {
+                0
+            }
             lent_slots => lent_slots.min(2 * min_free_slots - allocator.count_unlent_free()),
         }
     }
@@ -87,7 +91,7 @@ impl State {
         // A loan splits one extent and adds another, and a truncation can add a third.
         let should_grow = retention < MAX_RETENTION
             && !slot_counts.is_empty()
-            && is_amortized
+            && (is_amortized || !guard!("R14.log-borrows-only-if-amortized"))
             && self.log.extents().len() + 3 <= MAX_LOG_EXTENTS
             && !self.is_above_quota();
         if !should_grow {

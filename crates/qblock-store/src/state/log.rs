@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qblock_protocol::{BlockIndex, BlockKey, PAGE_BYTES, Pages, VolumeId};
+use qblock_protocol::{BlockIndex, BlockKey, PAGE_BYTES, Pages, VolumeId, guard};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -213,7 +213,9 @@ impl Log {
             extents.remove_bytes(self.get_head().position - tail, max_bytes, min_offset);
         (extents != self.extents).then(|| {
             self.set_extents(extents.clone());
-            self.max_end_position = tail + unchanged_bytes;
+            if guard!("R14.frame-awaits-new-extents") {
+                self.max_end_position = tail + unchanged_bytes;
+            }
             extents
         })
     }
@@ -241,7 +243,11 @@ impl Log {
 
     /// Returns the free space beside that which compaction needs (R14).
     pub fn count_available_bytes(&self) -> u64 {
-        self.count_free_bytes().saturating_sub(self.overlay.count_resident_bytes() + SLACK_BYTES)
+        self.count_free_bytes().saturating_sub(guard!(
+            "R14.compaction-reserve",
+            self.overlay.count_resident_bytes() + SLACK_BYTES,
+            else 0
+        ))
     }
 
     pub fn has_space(&self, required_bytes: u64) -> bool {
@@ -294,7 +300,10 @@ impl Log {
     /// Returns whether no recovery can refer to or write `slot_index`, whose release has `sequence`.
     pub fn is_release_final(&self, sequence: LogSequence, slot_index: SlotIndex) -> bool {
         sequence <= self.durability.completed
-            && self.unproven_copies.iter().all(|&(_, other)| other != slot_index)
+            && self
+                .unproven_copies
+                .iter()
+                .all(|&(_, other)| other != slot_index || !guard!("R17.reuse-awaits-proof-of-copy"))
     }
 
     pub fn needs_proof(&self, sequence: LogSequence) -> bool {

@@ -2,7 +2,7 @@
 
 use qblock_protocol::{
     Ballot, BlockKey, BlockState, Content, PageMask, Pages, PayloadStatus, Record, RecordKind,
-    Version,
+    Version, guard,
 };
 
 use super::edit::Edit;
@@ -47,7 +47,9 @@ impl State {
     ) -> Result<(), WriteError> {
         let mut edit = self.start_edit(CopyKey::for_entry(key))?;
         if let (None, AcceptKind::PersistOnly { floor }) = (&edit.old, kind) {
-            edit.new.base = BlockState::from_floor(floor);
+            if guard!("R15.persist-keeps-floor") {
+                edit.new.base = BlockState::from_floor(floor);
+            }
         }
         let accepted = edit.new.get_state();
         if ballot < accepted.ballot || (ballot == accepted.ballot && record != accepted.record) {
@@ -58,12 +60,15 @@ impl State {
         let previous = edit.new.find_pending(record.version).cloned();
         // A base stays until a commit if it has a slot (R11), or is committed and hides lower layers.
         let is_base_retained = edit.new.slot_index.is_some() || edit.new.base.is_committed;
-        let replaces_base = (is_vote && edit.new.pending.is_empty() && !is_base_retained)
+        let replaces_base = (is_vote
+            && edit.new.pending.is_empty()
+            && (!guard!("R11.accept-keeps-predecessor") || !is_base_retained))
             || (ballot == edit.new.base.ballot && previous.is_none());
         if !replaces_base {
             // A write-back can have the writer's ballot. No writer proposes an absent record.
             let is_resolution = ballot.round > 0
-                || kind == AcceptKind::Replicated
+                || (guard!("R4.write-back-is-exempt-from-chain-limit")
+                    && kind == AcceptKind::Replicated)
                 || record.kind == RecordKind::Absent;
             self.check_pending_limits(&edit.new, is_resolution, record.version)?;
         }
@@ -78,7 +83,9 @@ impl State {
             (None, Some(Content::Block(block))) => self.store_block(key, block, reservation)?,
             // A patch marks its base committed, which only a vote above that base keeps unreported.
             (None, Some(&Content::Patch { base_version, .. }))
-                if !is_vote && !edit.new.is_committed_base(base_version) =>
+                if !is_vote
+                    && guard!("R15.persisted-patch-commits-no-base")
+                    && !edit.new.is_committed_base(base_version) =>
             {
                 return Err(block_required);
             }
@@ -91,6 +98,7 @@ impl State {
         let mut pending = PendingVersion::new(ballot, record, is_replicated, payload);
         if !is_vote {
             (pending.accepted_ballot, pending.is_replicated) = (previous.as_ref())
+                .filter(|_| guard!("R15.persist-keeps-vote"))
                 .map(|previous| (previous.accepted_ballot, previous.is_replicated))
                 .unwrap_or_default();
         }

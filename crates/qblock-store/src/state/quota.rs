@@ -1,6 +1,6 @@
 //! The bytes that the files may take: the quota, or less if the filesystem is smaller.
 
-use qblock_protocol::BLOCK_BYTES;
+use qblock_protocol::{BLOCK_BYTES, guard};
 
 use super::State;
 use crate::format::{DIRECTORY_BYTES, Layout};
@@ -68,8 +68,11 @@ impl State {
     /// Gives the slots what the table's share leaves of the effective quota.
     pub(super) fn divide_quota(&mut self) {
         let row_count = self.space.table_share_rows.max(self.rows.capacity());
-        let quota_bytes =
-            self.get_effective_quota_bytes().saturating_sub(2 * self.space.snapshot_share_bytes);
+        let quota_bytes = self.get_effective_quota_bytes().saturating_sub(guard!(
+            "space.quota-includes-snapshot-files",
+            2 * self.space.snapshot_share_bytes,
+            else 0
+        ));
         let [slot_count, base_slots] =
             [row_count, 0].map(|row_count| self.layout.compute_slot_count(quota_bytes, row_count));
         let min_slots = 2 * self.config.reserve_share_slots;

@@ -1,6 +1,6 @@
 //! Decides where each page of a read comes from, and assembles the result.
 
-use qblock_protocol::{BlockKey, PageMask, Pages, PayloadStatus, Version};
+use qblock_protocol::{BlockKey, PageMask, Pages, PayloadStatus, Version, guard};
 use smallvec::SmallVec;
 
 use super::State;
@@ -103,7 +103,9 @@ impl State {
 
         let mut remaining = plan.selection;
         if mode == ReadMode::Foreground {
-            self.index.renew_copy(copy_key, &entry);
+            if guard!("R12.read-renews-copy") {
+                self.index.renew_copy(copy_key, &entry);
+            }
             if let Some((known, pages)) = self.payload_cache.get_pages(slot_index) {
                 plan.add_source(&mut remaining, known, &pages);
             }

@@ -4,6 +4,8 @@
 //! other key must leave the granted and reserved rows free. Rows and slots share the quota: a table
 //! that lacks free rows takes the space of free slots. See `journal/rows-and-slots.md`.
 
+use qblock_protocol::guard;
+
 use super::State;
 use super::space::HEADROOM_STEPS;
 use crate::SpaceClass;
@@ -63,8 +65,9 @@ impl State {
         let totals = &self.space.totals;
         // Overwrites have their rows already.
         let reserved_rows = totals.reserved_slots.get() - totals.overwrite_slots.get();
-        (self.rows.used_count() + reserved_rows)
-            .saturating_add(self.space.granted_rows.unwrap_or(0))
+        (self.rows.used_count() + reserved_rows).saturating_add(
+            guard!("R16.keep-promised-rows", self.space.granted_rows.unwrap_or(0), else 0),
+        )
     }
 
     /// Returns the rows that present demand and a data file of `slot_count` slots require.
@@ -113,7 +116,10 @@ impl State {
     pub(super) fn plan_table_share(&self) -> Option<u32> {
         let share_count = self.get_share_rows();
         let lacking_count = self.count_needed_rows().saturating_sub(share_count);
-        if lacking_count == 0 || self.is_above_quota() {
+        if !guard!("space.table-grows-beyond-base-share")
+            || lacking_count == 0
+            || self.is_above_quota()
+        {
             return None;
         }
         let quota_slots = self.space.quota_slots;
@@ -128,7 +134,9 @@ impl State {
     /// Returns a smaller length for the table, if it holds space that it does not need.
     pub fn plan_table_shrink(&self) -> Option<u32> {
         let (capacity, base_count) = (self.rows.capacity(), self.space.base_rows);
-        if capacity <= base_count || self.space.granted_rows.is_none() {
+        if capacity <= base_count
+            || (guard!("space.table-shrinks-only-with-grants") && self.space.granted_rows.is_none())
+        {
             return None;
         }
         let needed_count = self.count_needed_rows();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::ptr;
 
-use qblock_protocol::Pages;
+use qblock_protocol::{Pages, guard};
 use rustc_hash::FxHashMap;
 
 use super::{Allocator, Log};
@@ -104,7 +104,7 @@ impl Slots {
         for slot_index in slot_indexes {
             let Some(unrecorded) = self.unrecorded.get_mut(slot_index) else { continue };
             unrecorded.block = None;
-            if unrecorded.is_durable {
+            if unrecorded.is_durable || !guard!("R17.abandoned-slot-awaits-sync") {
                 self.unrecorded.remove(slot_index);
                 self.allocator.free(slot_index.0);
             }

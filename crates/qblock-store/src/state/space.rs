@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::Settings;
+use qblock_protocol::{Settings, guard};
 
 use super::State;
 use crate::format::Layout;
@@ -101,7 +101,7 @@ impl State {
     pub(super) fn count_slots_below_limit(&self, class: SpaceClass) -> u32 {
         let mut admitted_slots = self.count_admitted_slots() + self.count_withheld_slots(class);
         // Overwrites use their own share. Continuous ones would otherwise starve the last new blocks.
-        if class == SpaceClass::NewBlock {
+        if class == SpaceClass::NewBlock && guard!("space.new-blocks-ignore-overwrites") {
             admitted_slots = admitted_slots.saturating_sub(self.count_used_overwrite_share());
         }
         self.get_slot_limit(class).saturating_sub(admitted_slots + self.count_repair_slots(class))
@@ -111,7 +111,11 @@ impl State {
     pub(super) fn count_repair_slots(&self, class: SpaceClass) -> u32 {
         match class {
             SpaceClass::NewBlock | SpaceClass::Relocation => {
-                self.space.missing_copy_slots + self.index.totals().required.incomplete_count
+                guard!(
+                    "R18.withhold-space",
+                    self.space.missing_copy_slots + self.index.totals().required.incomplete_count,
+                    else 0
+                )
             }
             _ => 0,
         }
@@ -251,7 +255,7 @@ impl State {
         let released_slots = self.slots.allocator.used_count() - self.count_copy_slots();
         let mut needed_slots = self.count_admitted_slots()
             + self.count_excess_retained_slots()
-            + released_slots
+            + guard!("R15.shrink-awaits-durable-release", released_slots, else 0)
             + self.count_reserve_slots(SpaceClass::AdmittedWrite, quota_slots);
         if needed_slots > quota_slots {
             // Until relocation catches up, overwrites get as much space as on a full node.

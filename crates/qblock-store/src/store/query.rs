@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use qblock_protocol::{
     Ballot, BlockIndex, BlockKey, BlockState, GroupId, LayerId, PayloadStatus, Record, RecordKind,
-    Version, VolumeId,
+    Version, VolumeId, guard,
 };
 use smallvec::SmallVec;
 
@@ -77,7 +77,8 @@ impl Store {
         let state = self.engine.state();
         let mut layers = state.index.iter_layer_range(key, layer_ids);
         let (layer_id, _) = layers.find(|(_, entry)| {
-            entry.base.is_committed && entry.base.record.kind != RecordKind::Absent
+            !guard!("R11.only-committed-record-hides-layer")
+                || entry.base.is_committed && entry.base.record.kind != RecordKind::Absent
         })?;
         Some(layer_id)
     }
