@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-"""A guest stops, and its gateway's host crashes. The volume is written elsewhere. A new TCP guest must be able to write.
-
-"""
+"""A guest stops, and its gateway's host crashes. The volume is written elsewhere. A new TCP guest must be able to write."""
 
 import signal
 

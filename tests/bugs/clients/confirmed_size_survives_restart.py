@@ -4,7 +4,6 @@
 The guest must still read and write. Requires root.
 """
 
-
 from local_cluster import LocalCluster, enter_network_namespace, run_test
 
 

@@ -13,14 +13,14 @@ import sys
 import time
 
 import nbd
-from local_cluster import IS_CONTROL, LocalCluster, run_test, HAS_ID, SHORT_RECONNECT_SECONDS
+from local_cluster import IS_CONTROL, LocalCluster, run_test, try_write
 from tcp_guest import start_guest
 
 
 def test_failover():
     with LocalCluster() as cluster:
         cluster.attach_guest(0)
-        guest = start_guest(cluster, 0, "quickstart", SHORT_RECONNECT_SECONDS if HAS_ID else 130)
+        guest = start_guest(cluster, 0, "quickstart")
         guest.check_command("write -P 1 0 4k")
         if not IS_CONTROL and "--late-transfer" not in sys.argv:
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
@@ -44,13 +44,15 @@ def test_failover():
         replacement = cluster.open_export(1, cluster.get_export_name("quickstart"))
         if replacement.pread(1, 0) != b"\1":
             raise RuntimeError("the guest reconnected before the failover")
-        replacement.pwrite(b"\2" * 4096, 0)
+        # A bare-name reader shares the writer's claim, which then has a responsive connection (W3).
+        if error := try_write(replacement, b"\2" * 4096, 0):
+            return True, f"the replacement's write has {error=}"
         if "--transfer-back" in sys.argv:
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
         else:
             replacement.shutdown()
         guest.process.send_signal(signal.SIGCONT)
-        output = guest.read_output(60).splitlines()[0]
+        output = cluster.read_reply_or_refusal(0, guest)
         value = cluster.open_export(1, "quickstart").pread(1, 0)[0]
         return value != 2, f"the stale guest printed {output!r}; value={value:#x}, expected 0x2"
 

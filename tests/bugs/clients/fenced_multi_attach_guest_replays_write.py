@@ -8,14 +8,14 @@ The waiting write must fail, like one that waits in the fenced gateway.
 import signal
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test, SHORT_RECONNECT_SECONDS, HAS_ID
+from local_cluster import IS_CONTROL, LocalCluster, run_test, HAS_ID
 
 
 def test_fence():
     with LocalCluster() as cluster:
         cluster.run_qblock("volume", "create", "shared", "--size", "8M", "--multi-attach")
         cluster.attach_guest(0, "shared")
-        guest = cluster.start_qemu(0, "shared", SHORT_RECONNECT_SECONDS)
+        guest = cluster.start_qemu(0, "shared")
         guest.check_command("write -P 1 0 4k")
         cluster.gateways[0].send_signal(signal.SIGSTOP if IS_CONTROL else signal.SIGKILL)
         time.sleep(0.5)
@@ -28,7 +28,7 @@ def test_fence():
             cluster.gateways[0].send_signal(signal.SIGCONT)
         else:
             cluster.start_gateway(0)
-        output = guest.read_output(60).splitlines()[0]
+        output = cluster.read_reply_or_refusal(0, guest)
         value = cluster.open_export(1, "shared").pread(1, 0)[0]
         return value != 0xBB, f"the acknowledged 0xbb reads as {value:#x}; the waiting write: {output!r}"
 

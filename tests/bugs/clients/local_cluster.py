@@ -21,7 +21,8 @@ FIRST_GATEWAY_GID = 61000
 IS_CONTROL = "--control" in sys.argv
 # With --id, attach_guest issues an attachment ID. Without it, every client uses the bare name.
 HAS_ID = "--id" in sys.argv
-# For a guest whose reconnection must be refused in the handshake. QEMU repeats it for this long.
+# For a guest whose reconnection must be refused in the handshake. QEMU repeats it for this long, and then fails
+# requests without reaching the gateway. Use run_stale_command for those.
 SHORT_RECONNECT_SECONDS = 8
 
 
@@ -231,6 +232,31 @@ class LocalCluster:
         qemu = QemuIo(self.get_socket_path(index), export, reconnect_seconds)
         self.clients.append(qemu.process)
         return qemu
+
+    def count_refused_handshakes(self, index):
+        with open(f"{self.directory}/gateway-{index}/log") as file:
+            return file.read().count("NBD export refused")
+
+    def run_stale_command(self, index, guest, command):
+        """Repeats command until it succeeds or gateway index refuses it or a handshake. Returns its last result."""
+        refusal_count, errors = self.count_refused_handshakes(index), []
+
+        def has_reached_gateway():
+            error = guest.run_command(command)
+            errors.append(error)
+            return error is None or "not permitted" in error or self.count_refused_handshakes(index) > refusal_count
+
+        wait_until(has_reached_gateway, 90)
+        return errors[-1]
+
+    def read_reply_or_refusal(self, index, guest):
+        """Waits for the reply to guest's pending request, or for the first handshake that gateway index refuses."""
+
+        def has_reply():
+            return bool(select.select([guest.process.stdout], [], [], 0)[0])
+
+        wait_until(lambda: has_reply() or self.count_refused_handshakes(index), 90)
+        return guest.read_output(30).splitlines()[0] if has_reply() else "refused in the handshake"
 
 
 class QemuIo:

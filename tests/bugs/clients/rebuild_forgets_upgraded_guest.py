@@ -4,6 +4,7 @@ Its gateway is killed, its replacement tries to write on another gateway and sto
 
 Expected (V3, B1): one of the two writes is refused. --control: it reads after the upgrade.
 --delete: instead of the failover, a deletion without --force must be refused (V6). --write: the guest has written.
+--unlock: the upgrade ends with `volume unlock --all`, without which the replacement is refused.
 """
 
 import shutil
@@ -32,6 +33,8 @@ def test_rebuild():
         upgrade_cluster(cluster)
         if IS_CONTROL:
             stale_guest.check_command("read 0 4k")
+        if "--unlock" in sys.argv:
+            cluster.run_qblock("volume", "unlock", "--all")
         cluster.run_qblock("volume", "create", "stored", "--size", "1M")
         rebuild_controllers(cluster)
         if "--delete" in sys.argv:
@@ -45,8 +48,8 @@ def test_rebuild():
         cluster.start_gateway(1)
         error = stale_guest.run_command("write -P 0xee 0 4k")
         value = cluster.open_export(0, "quickstart").pread(1, 0)[0]
-        expected = int("--write" in sys.argv) if guest_error else 2
-        return not guest_error and value != expected, f"{value=:#x}, {expected=:#x}, {guest_error=}; the stale guest's write: {error or 'applied'}"
+        expected = 2 if not guest_error else 0xEE if not error else int("--write" in sys.argv)
+        return value != expected, f"{value=:#x}, {expected=:#x}, {guest_error=}; the stale guest's write: {error or 'applied'}"
 
 
 run_test(test_rebuild)

@@ -30,7 +30,7 @@ def test_stale_guest():
         guest.check_command("write -P 0xcc 64k 64k")
         cluster.restart_gateway(0, signal.SIGKILL)
         guest.check_command("write -P 0xdd 64k 64k")
-        if stale_guest.run_command("write -P 0xaa 0 64k") is None:
+        if cluster.run_stale_command(0, stale_guest, "write -P 0xaa 0 64k") is None:
             return True, "the stale guest wrote after the guest had moved back"
         guest.check_command("read -P 0xbb 0 64k")
 

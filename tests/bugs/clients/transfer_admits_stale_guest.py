@@ -27,7 +27,7 @@ def test_stale_guest():
         if "--withdraw" in sys.argv:
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
             guest.process.communicate(b"quit\n")
-        error = stale_guest.run_command("write -P 0xaa 0 64k")
+        error = cluster.run_stale_command(0, stale_guest, "write -P 0xaa 0 64k")
         live_error = None if "--withdraw" in sys.argv else guest.run_command("write -P 0xcc 64k 64k")
         content = cluster.open_export(1, "quickstart").pread(1, 0)
         return content != b"\xbb", f"stale write error={error!r}, live guest error={live_error!r}, content={content.hex()} (acknowledged: bb)"

@@ -75,7 +75,7 @@ def test_upgrade():
         if "--early" not in sys.argv:
             replace_target(cluster)
         for restart_count in range(2):
-            if client.run_command("read -P 0 0 4k") is None:
+            if cluster.run_stale_command(0, client, "read -P 0 0 4k") is None:
                 return True, f"the old client has read the other target, with {restart_count=}"
             cluster.restart_gateway(0)
         client.kill_process()

@@ -5,7 +5,6 @@ then writes on another gateway.
 Expected (V3): that write is refused, and the first guest's succeeds.
 """
 
-
 from local_cluster import LocalCluster, run_test
 from previous_release import upgrade_cluster
 
