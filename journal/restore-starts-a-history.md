@@ -24,6 +24,7 @@ No process can tell a restore of all nodes from an accident. A [later disk or im
 | Gateways add the history to their client records | Claims have replaced those records, and the catalog's claims are restored too | The conversion changes the catalog |
 | Revoke every ID and lock every claim | A guest that started after the backup has no claim. It reconnects by bare name and writes over the older content | No gateway may write by bare name until an unlock |
 | Lock every volume | The operator recreates a volume that the backup lacks, and its former guest reconnects | New volumes are locked too, until `volume unlock --all` |
+| Refuse only its writes, because its handshake equals a new guest's | That is as true of a write. The guest reads older blocks below its newer cache, and a reused snapshot name gives other content. The operator can inspect a volume by an export or a new ID | No gateway opens a bare name until an unlock |
 | Every process already refuses another history | Nodes did, but the controllers took any session's claims and polls | Sessions name their history |
 | The command concerns only nodes | Controllers that were rebuilt once refuse the new history and report nothing to rebuild | It also empties a controller's directory |
 | The operator copies the ID | A mistyped digit starts a third history | The ID has a check value |
@@ -31,4 +32,4 @@ No process can tell a restore of all nodes from an accident. A [later disk or im
 ## What remains
 
 - An operator who skips the command, or names a later disk in it, is not protected. The disks are then those of an accidental rollback, in which the later one is right.
-- A stale guest can still *read* by bare name. Its handshake equals that of a new guest, and the operator must be able to inspect the restored volumes.
+- After the unlock, a stale guest reads and writes by bare name. Its handshake equals that of a new guest, which the unlock must admit.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{ExportTarget, VolumeEntry, guard};
+use qblock_protocol::{AccessRefusal, ExportTarget, VolumeEntry, guard};
 use tokio::time::{sleep, timeout};
 
 use crate::claim::{LocalClaim, Validity};
@@ -224,9 +224,20 @@ impl Client {
                 entry.check_attachment(attachment_id, &self.holder().name)
             }
             Some(_) => Ok(()),
-            None => self.context().check_claim_target(name, target),
+            None => (self.check_restore_lock(&entry))
+                .and_then(|()| self.context().check_claim_target(name, target)),
         }
         .map_err(ControlError::AccessRefused)?;
         Ok((entry, target))
+    }
+
+    /// Refuses a gateway's bare name between a restore of the whole cluster and the volume's unlock, because
+    /// its guest can have seen later content (R23).
+    fn check_restore_lock(&self, entry: &VolumeEntry) -> Result<(), AccessRefusal> {
+        let is_restored = self.cluster().state().gateways().value.locks_new_volumes;
+        if guard!("R23.refuse-bare-name") && is_restored && self.context().is_gateway() {
+            entry.check_gateway_permitted(&self.holder().name)?;
+        }
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_client::ClientConfig;
 use qblock_node::ClusterRestore;
 use qblock_protocol::HistoryId;
 use qblock_sim::{Cluster, ClusterOptions};
@@ -54,6 +55,21 @@ fn keeps_new_history_and_its_locks_in_later_starts() {
         assert_eq!(state.history_id(), Some(HISTORY_ID));
         assert!(state.find_volume("disk").unwrap().check_gateway_permitted("gateway-0").is_err());
         assert!(state.gateways().value.locks_new_volumes);
+    });
+}
+
+#[test]
+fn refuses_bare_name_of_gateway_before_controllers_are_rebuilt() {
+    Cluster::run(create_options(), async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let restore = ClusterRestore { history_id: HISTORY_ID, is_confirmed: true };
+        start_two_nodes(&cluster, Some(restore)).await;
+        let config = ClientConfig { name: "gateway".into(), ..ClientConfig::default() };
+
+        let result = cluster.connect_client("rack-0", config).open_volume("disk").await;
+
+        assert!(format!("{result:?}").contains("GatewayNotPermitted"), "result={result:?}");
     });
 }
 

@@ -4,8 +4,6 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use qblock_nbd::ErrorCode;
-
 use crate::support::{MIB, TestCluster, TestVolume, generate_data, wait_until};
 
 const NODE_NAMES: [&str; 3] = ["node-0", "node-1", "node-2"];
@@ -57,13 +55,6 @@ fn attach_volume(cluster: &TestCluster, name: &str) -> String {
     report["export_name"].as_str().unwrap().into()
 }
 
-fn assert_write_is_refused(cluster: &TestCluster, name: &str) {
-    let volume = cluster.open_volume(0, name);
-    let code = volume.write(0, &generate_data(9, MIB)).err().and_then(|error| error.get_code());
-    assert_eq!(code, Some(ErrorCode::NotPermitted), "name={name}");
-    volume.disconnect();
-}
-
 #[test]
 fn refuses_clients_that_ran_before_restore_until_unlock() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB --groups 16 --gateways 2");
@@ -103,7 +94,8 @@ fn refuses_clients_that_ran_before_restore_until_unlock() {
     assert!(TestVolume::connect(&cluster.get_gateway_address(0), &export_name).is_err());
     cluster.run("volume create lost --size 1MiB");
     for name in ["closed", "attached", "lost"] {
-        assert_write_is_refused(&cluster, name);
+        let error = TestVolume::connect(&cluster.get_gateway_address(0), name).err();
+        assert!(format!("{error:?}").contains("volume unlock"), "name={name} error={error:?}");
     }
     let log_path = cluster.path().join("gateway-1/log");
     wait_until(|| fs::read_to_string(&log_path).unwrap(), |log| log.contains("restart this"));
@@ -149,6 +141,7 @@ fn serves_restored_content_without_node_that_kept_later_disk() {
     let log_path = cluster.path().join("node-2/log");
     wait_until(|| fs::read_to_string(&log_path).unwrap(), |log| log.contains("another history"));
     assert_eq!(list_volume_names(&cluster), ["disk", "quickstart"]);
+    cluster.run("volume unlock --all");
     cluster.open_volume(0, "disk").assert_content(0, &restored);
     cluster.kill_process("node-2");
     fs::remove_dir_all(cluster.get_data_path("node-2")).unwrap();
