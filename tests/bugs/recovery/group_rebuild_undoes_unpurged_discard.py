@@ -48,6 +48,9 @@ def run_test():
         cluster.run_command("group", "rebuild", "--yes")
         if failure := check_doubtful_blocks(cluster, 4):
             return failure
+        ranges = cluster.query_json("loss", "list", "quickstart")[0]["ranges"]
+        if not IS_CONTROL and not any(it["has_candidate"] for it in ranges):
+            raise HarnessError("no discarded block has a candidate, so --zeros has nothing to do")
         accept_losses(cluster, "--zeros")
         if block_count := sum(read_generations(cluster.open_volume("quickstart"), 4)):
             return f"{block_count} of 64 discarded blocks have their old content again"

@@ -11,7 +11,6 @@ import signal
 import sys
 import time
 
-import nbd
 from doubtful_blocks import accept_losses
 from local_cluster import (
     CONTROLLERS,
@@ -22,6 +21,7 @@ from local_cluster import (
     run_scenario,
     write_generation,
 )
+from outdated_gateway import check_outdated_gateway
 
 REMOVED_NODES = ["node-0", "node-1"]
 IS_UPGRADE = "--upgrade" in sys.argv
@@ -70,13 +70,7 @@ def run_test():
         time.sleep(2)
         running_nodes = [f"node-{index}" for index in range(13) if cluster.get_pid(f"node-{index}")]
         print_progress("running:", running_nodes)
-        try:
-            if not (reader := cluster.try_open_volume("quickstart", 1, timeout_seconds=60)):
-                return None
-            generations = set(read_generations(reader, 4))
-        except nbd.Error:
-            return None
-        return None if generations == {2} else f"gateway-1 reads {generations=} after gateway-0 has read generation 2"
+        return check_outdated_gateway(cluster, [*CONTROLLERS, *stopped_nodes])
 
 
 run_scenario(run_test)

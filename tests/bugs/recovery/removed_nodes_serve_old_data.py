@@ -13,7 +13,6 @@ from local_cluster import (
     CONTROLLERS,
     IS_CONTROL,
     LocalCluster,
-    nbd,
     print_progress,
     read_generations,
     run_scenario,
@@ -21,6 +20,7 @@ from local_cluster import (
     time,
     write_generation,
 )
+from outdated_gateway import check_outdated_gateway
 
 REMOVED_NODES = ["node-0", "node-1"]
 
@@ -50,17 +50,8 @@ def run_test():
         for name in [*REMOVED_NODES, "gateway-1"]:
             cluster.run_command("cluster", "start-process", name, check=False)
         time.sleep(2)
-        try:
-            if not (reader := cluster.try_open_volume("quickstart", 1, timeout_seconds=60)):
-                return None
-            generations = set(read_generations(reader, 4))
-        except nbd.Error:
-            return None
-        return (
-            f"gateway-1 reads generations={generations} after gateway-0 has read generation 2"
-            if generations != {2}
-            else None
-        )
+        stopped_names = [name for name in [*CONTROLLERS, "node-2", "node-3", "node-4"] if not cluster.get_pid(name)]
+        return check_outdated_gateway(cluster, stopped_names)
 
 
 run_scenario(run_test)
