@@ -57,6 +57,18 @@ a gateway still gave `EIO` when the command had returned, in 3 of 12 runs. Two g
 the first that had found the new leader answered for the whole gateway. The rebuild's confirmation had the same gap, which the lease had covered. Both now wait until the leader has listened for a session's timeout,
 and for every session that has not ended. 24 of 24 runs then passed.
 
+## Independent test
+
+A model-run test by another author found three faults. None was in the read rule.
+
+| Case | Result | Change |
+| --- | --- | --- |
+| A guest of a multi-attach volume overwrites blocks during `loss accept --zeros` | The command discards what it listed before. 356 and 359 of 512 acknowledged blocks read as zeros in two runs | Refused. Its attachment excludes no other writer of such a volume, and a check of the claims would miss one that opens later |
+| The controllers are lost within a heartbeat of `group rebuild` | Only they knew the activations, so their rebuild left the groups without a majority. No read was wrong | The command has two members of a group store them, like every other command (R22) |
+| `group rebuild` directly follows `controller rebuild` | The leader had no report of the receivers, and the error asked for another node | It waits for the reports |
+
+`crates/qblock-sim/tests/client/loss_schedule.rs` keeps guests running through the losses, interrupted rebuilds, rebuilds of the controllers and acceptances. It found the second case in 6 of 360 seeds.
+
 ## Costs
 
 - After a rebuild, a block gives `EIO` even if the survivor had every write. Nobody can know that it had.

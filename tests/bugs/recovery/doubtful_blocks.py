@@ -1,7 +1,7 @@
 """The steps that follow `group rebuild` in docs/recover.md."""
 
 import nbd
-from local_cluster import BLOCK_BYTES, LocalCluster
+from local_cluster import BLOCK_BYTES, HarnessError, LocalCluster, wait_until
 
 
 def count_readable_blocks(handle: nbd.NBD, mib_count: int) -> int:
@@ -28,3 +28,13 @@ def check_doubtful_blocks(cluster: LocalCluster, mib_count: int, name: str = "qu
 def accept_losses(cluster: LocalCluster, *options: str) -> None:
     for name in cluster.get_status()["volumes_with_losses"]:
         cluster.run_command("loss", "accept", name, "--yes", *options)
+
+
+def rebuild_after_loss_of_two_disks(cluster: LocalCluster) -> None:
+    """Erase two disks of a healthy cluster of three nodes, and rebuild its groups."""
+    cluster.wait_until_healthy()
+    cluster.erase_disks("node-1", "node-2")
+    cluster.start_processes("node-1", "node-2")
+    if not wait_until(lambda: cluster.query_json("group", "rebuild")["groups"], 60):
+        raise HarnessError("no group has lost its majority")
+    cluster.run_command("group", "rebuild", "--yes")

@@ -165,12 +165,16 @@ impl Admin {
     }
 
     /// Discards the doubtful blocks of `volume`, whose name is `name`, that would otherwise not read
-    /// as zeros after an acceptance. Refused if it has snapshots, which no discard changes.
+    /// as zeros after an acceptance. Refused if it has snapshots, which no discard changes, or is
+    /// multi-attach, so that the attachment excludes no other writer.
     pub async fn discard_candidates(&self, name: &str, volume: &Volume) -> Result<(), AdminError> {
         let check_entry = async || {
             let entry = self.fetch_volume(name).await?;
             if !entry.snapshots.is_empty() {
                 return Err(AdminError::ZerosNeedNoSnapshots { name: name.into() });
+            }
+            if guard!("R21.zeros-need-one-writer") && entry.is_multi_attach {
+                return Err(AdminError::ZerosNeedOneWriter { name: name.into() });
             }
             Ok(entry)
         };

@@ -133,6 +133,11 @@ pub enum AdminError {
          candidates without --zeros"
     )]
     ZerosNeedNoSnapshots { name: String },
+    #[error(
+        "volume {name:?} is multi-attach, so nothing keeps a guest from writing a block before it is \
+         discarded; write zeros to the listed ranges from a guest, and accept the losses without --zeros"
+    )]
+    ZerosNeedOneWriter { name: String },
 }
 
 /// Administers a cluster. It needs a certificate with the admin role and a tokio `LocalSet`.

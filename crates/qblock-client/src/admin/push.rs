@@ -14,8 +14,8 @@ use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
-    ClusterState, Liveness, NodeId, NodeMode, REPLICA_COUNT, Revision, StateUpdate, VolumeId,
-    guard, is_majority,
+    ClusterState, GroupSet, Liveness, NodeId, NodeMode, REPLICA_COUNT, Revision, StateUpdate,
+    VolumeId, guard, is_majority,
 };
 use tokio::time::{sleep, timeout};
 
@@ -49,6 +49,13 @@ impl Admin {
             tracing::warn!("{error}");
         }
         Ok(())
+    }
+
+    /// Like [`Self::push_change`], for the cached entries of `group_ids`.
+    pub(super) async fn push_groups(&self, group_ids: &GroupSet) -> Result<(), AdminError> {
+        let update = self.cluster.state().select_entries(group_ids.iter(), []);
+        let is_stored = self.store_change(update, false, FENCE_TIMEOUT).await;
+        is_stored.then_some(()).ok_or(AdminError::ChangeNotStored { volume_id: None })
     }
 
     /// Returns whether a majority of some group has confirmed `update` within `push_timeout`.

@@ -15,12 +15,13 @@ use qblock_protocol::message::control::{
 use qblock_protocol::message::session::{FetchState, Hello};
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
-    ChangeOutcome, ClusterState, FailureDomains, GroupEntry, GroupId, GroupSet, NodeId,
-    ReplicaSetChange, Revision, STRIPE_BYTES, StripeIndex, VolumeEntry, compute_group_id,
+    ChangeOutcome, ClusterState, FailureDomains, GroupEntry, GroupId, GroupSet, Liveness,
+    NodeEntry, NodeId, NodeMode, ReplicaSetChange, Revision, STRIPE_BYTES, StripeIndex,
+    VolumeEntry, compute_group_id, guard,
 };
 use qblock_quorum::CallError;
 use serde::Serialize;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Admin, AdminError};
 
@@ -110,8 +111,31 @@ impl Admin {
         self.invalidate_snapshot_caches(is_affected, options.is_forced).await?;
         // An activation that the controllers have missed can leave a majority, which needs no loss.
         run_for_groups(&group_ids, async |group_id| self.finish_change(group_id).await).await?;
+        if guard!("R21.rebuild-awaits-receivers") {
+            self.wait_for_receiver_reports().await?;
+        }
         run_for_groups(&group_ids, async |group_id| self.rebuild_group(group_id, options).await)
-            .await
+            .await?;
+        // No member has decided these changes, so only the controllers know their outcomes (R22).
+        if guard!("R22.group-rebuild-is-stored") {
+            self.push_groups(&group_ids).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits up to `PROBE_TIMEOUT` until the leader lists every node that can receive a group. A new leader
+    /// lists a node only after its next heartbeat.
+    async fn wait_for_receiver_reports(&self) -> Result<(), AdminError> {
+        let is_receiver =
+            |node: &&NodeEntry| node.mode == NodeMode::Active && node.liveness == Liveness::Up;
+        let receiver_count = self.cluster.state().iter_nodes().filter(is_receiver).count();
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        while self.call_leader(&ListCandidates).await?.len() < receiver_count
+            && Instant::now() < deadline
+        {
+            sleep(MAX_RETRY_DELAY).await;
+        }
+        Ok(())
     }
 
     /// Fails unless every node replies. Any node can hold the latest copy, as a surplus or cached one.

@@ -7,14 +7,14 @@ use qblock_client::admin::{AdminError, RebuildOptions};
 use qblock_client::{Client, Volume, VolumeError};
 use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::change::CollectCopies;
-use qblock_protocol::message::control::PollSession;
-use qblock_sim::{Cluster, Message, RuleAction, wait_until};
+use qblock_protocol::message::control::{Heartbeat, PollSession};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, wait_until};
 use tokio::time::{sleep, timeout};
 
 use crate::losses::assert_doubtful;
 use crate::support::{
     BLOCK, TIMEOUT, assert_content, assert_zeros, create_clone, create_config, create_options,
-    create_snapshot, generate_data, run_on_three_nodes, run_scenario, write_data,
+    create_snapshot, generate_data, open_as, run_on_three_nodes, run_scenario, write_data,
 };
 
 const FORCED: RebuildOptions = RebuildOptions { is_forced: true, is_survivor_only: false };
@@ -228,5 +228,49 @@ fn changes_nothing_while_node_that_is_no_member_is_down() {
         rebuild_groups(cluster, RebuildOptions::default()).await.unwrap();
         accept_losses(cluster, "disk").await.unwrap();
         assert_content(&volume, 0, &data).await;
+    });
+}
+
+#[test]
+fn keeps_rebuilt_groups_if_controllers_are_lost_before_next_heartbeat() {
+    let options = ClusterOptions { uses_raft: true, ..create_options(&[400; 3]) };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        let data = write_data(&volume, 0, BLOCK, 1).await;
+        volume.close().await;
+        cluster.wait_until_healed().await;
+        erase_two_nodes(cluster).await;
+        sleep(Duration::from_secs(5)).await;
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, Message::is_reply::<Heartbeat>);
+        rebuild_groups(cluster, RebuildOptions::default()).await.unwrap();
+        cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+        cluster.network().remove_rule(rule_id);
+
+        cluster.rebuild_controllers().await.unwrap();
+
+        let report = cluster.connect_admin().find_lost_groups().await.unwrap();
+        assert!(report.groups.is_empty(), "report={report:?}");
+        let volume = open_as(cluster, "second", "disk").await;
+        assert_doubtful(&volume, 0).await;
+        accept_losses(cluster, "disk").await.unwrap();
+        assert_content(&volume, 0, &data).await;
+    });
+}
+
+#[test]
+fn finds_receivers_before_new_leader_has_their_reports() {
+    run_on_three_nodes(async |cluster, _, _| {
+        erase_two_nodes(cluster).await;
+        let network = cluster.network();
+        let rule_id = network.add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
+        cluster.controller_log().rotate_leader();
+        let resume_heartbeats = async {
+            sleep(Duration::from_millis(500)).await;
+            network.remove_rule(rule_id);
+        };
+
+        let rebuild = rebuild_groups(cluster, RebuildOptions::default());
+        let (result, ()) = tokio::join!(biased; rebuild, resume_heartbeats);
+
+        result.unwrap();
     });
 }

@@ -452,3 +452,15 @@ fn discards_only_doubtful_candidates_and_only_without_snapshots() {
         assert!(!get_entry(cluster, &volume).is_in_loss(BlockIndex::ZERO));
     });
 }
+
+#[test]
+fn discards_no_candidate_of_multi_attach_volume() {
+    run_with_nodes(3, true, async |cluster, _, volume| {
+        lose_two_blocks(cluster, &volume).await;
+
+        let result = cluster.connect_admin().discard_candidates("disk", &volume).await;
+
+        assert!(matches!(result, Err(AdminError::ZerosNeedOneWriter { .. })), "{result:?}");
+        assert_eq!(list_ranges(cluster, "disk").await[0], (0, BLOCK, Some(true)));
+    });
+}

@@ -29,7 +29,7 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         name: String,
         /// Discard the blocks first, so that all read as zeros. The volume must have no snapshots, and
-        /// be neither attached nor in use
+        /// be neither multi-attach, attached nor in use
         #[arg(long)]
         zeros: bool,
         /// Declare that the gateways and other clients that do not reply have stopped
