@@ -82,10 +82,12 @@ impl TemporaryClusterArguments {
         let commands = executable.open_cluster(directory.path())?;
         let ClusterLayout { node_count, quota_bytes, rack_count, gateway_count, nbd_port, .. } =
             layout;
-        commands.run_command(&format!(
+        let start_result = commands.run_command(&format!(
             "cluster up --detach --nodes {node_count} --quota {quota_bytes} --racks {rack_count} \
              --gateways {gateway_count} --nbd-port {nbd_port}"
-        ))?;
+        ));
+        // A failed start can leave processes running, whose directory is about to be deleted.
+        start_result.inspect_err(|_| drop(commands.run_command("cluster down")))?;
         let cluster = LocalCluster::open(directory.path())?;
         let scenario_cluster = cluster.clone();
         let result = run_interruptible(move || {
