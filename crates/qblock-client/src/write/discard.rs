@@ -75,26 +75,6 @@ impl VolumeState {
             },
         )
     }
-
-    /// Discards the block-aligned `range` of one stripe. Other stripes may have changed, so it waits
-    /// for space (R2). It then takes one block at a time, which the reserve of any grant covers.
-    async fn discard_stripe(
-        self: &Rc<Self>,
-        stamp: RequestStamp,
-        mut range: Range<u64>,
-    ) -> Result<(), VolumeError> {
-        let mut part_bytes = range.end - range.start;
-        while !range.is_empty() {
-            let (cost, part) =
-                (RequestCost::from_discard(0, part_bytes), range.start..range.start + part_bytes);
-            match self.submit_request(cost, stamp.clone(), part, None).await {
-                Ok(()) => range.start += part_bytes,
-                Err(VolumeError::OutOfSpace { .. }) => part_bytes = BLOCK_BYTES as u64,
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
-    }
 }
 
 impl LargeDiscard {
@@ -178,8 +158,8 @@ impl LargeDiscard {
         Ok((stripes.len() <= MAX_WRITE_STRIPES).then(|| stripes.concat()))
     }
 
-    /// Runs a write that returns whether it may have changed a block. It continues if this future
-    /// is dropped.
+    /// Runs exactly one write, which returns whether it may have changed a block. The error of a second
+    /// one would hide the first one's change. It continues if this future is dropped.
     async fn run_part(
         self: &Rc<Self>,
         write: impl AsyncFnOnce(&Rc<VolumeState>, RequestStamp) -> Result<bool, VolumeError> + 'static,
@@ -194,6 +174,25 @@ impl LargeDiscard {
             result.map(drop)
         };
         self.volume.context.write_runner.run_to_completion(Box::pin(part)).await
+    }
+
+    /// Discards the block-aligned `range` of one stripe. Other stripes may have changed, so it waits
+    /// for space (R2). It then takes one block at a time, which the reserve of any grant covers.
+    async fn discard_stripe(self: &Rc<Self>, mut range: Range<u64>) -> Result<(), VolumeError> {
+        let mut part_bytes = range.end - range.start;
+        while !range.is_empty() {
+            let (cost, part) =
+                (RequestCost::from_discard(0, part_bytes), range.start..range.start + part_bytes);
+            let write = self.run_part(async move |volume, stamp| {
+                volume.submit_request(cost, stamp, part, None).await.map(|()| true)
+            });
+            match write.await {
+                Ok(()) => range.start += part_bytes,
+                Err(VolumeError::OutOfSpace { .. }) => part_bytes = BLOCK_BYTES as u64,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Discards the stripes in `range` that may hold data, other than `skipped_indexes`, as separate
@@ -219,11 +218,7 @@ impl LargeDiscard {
             loop {
                 if result.is_ok() {
                     let next_parts = parts.by_ref().take(MAX_CONCURRENT_STRIPES - requests.len());
-                    requests.extend(next_parts.map(|part| {
-                        self.run_part(async move |volume, stamp| {
-                            volume.discard_stripe(stamp, part).await.map(|()| true)
-                        })
-                    }));
+                    requests.extend(next_parts.map(|part| self.discard_stripe(part)));
                 }
                 let Some(part_result) = requests.next().await else { break };
                 result = result.and(part_result);

@@ -22,6 +22,7 @@ mod pending_limits;
 mod pools;
 mod racing_reads;
 mod read_copies;
+mod refused_writes;
 mod replication;
 mod requests;
 mod space;

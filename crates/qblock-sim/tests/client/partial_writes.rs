@@ -26,7 +26,7 @@ const LARGE_BYTES: u64 = 2 * MAX_REQUEST_BYTES as u64;
 const IMAGE_BYTES: u64 = 16 * STRIPE;
 
 /// Stores the first 32 even blocks on all nodes, and block 1 on all but `node-2`, which is full.
-async fn write_block_that_full_member_lacks(cluster: &Rc<Cluster>, volume: &Volume) {
+pub async fn write_block_that_full_member_lacks(cluster: &Rc<Cluster>, volume: &Volume) {
     for index in 0..32 {
         write_data(volume, 2 * index * BLOCK, BLOCK, index).await;
     }
