@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use qblock_encoding::encode_value;
 use qblock_protocol::{
     ClusterState, ClusterVersion, DeletedVolumes, GatewayTable, GroupEntry, GroupId, NodeEntry,
     NodeId, Pools, Revised, Revision, Revocations, Role, Settings, StateUpdate, VolumeEntry,
@@ -15,10 +14,6 @@ use super::invariants::assert_valid_update;
 
 /// A process that is further behind than this many revisions gets its update from a full scan.
 const RECENT_UPDATE_COUNT: usize = 256;
-/// Covers 16,383 nodes, a million groups and 268 million revisions.
-const ENCODED_GROUP_BYTES: usize = 19;
-/// A holder and a claim, each with a gateway name of 64 bytes, and the growth of the entry's counters.
-const ENCODED_WRITER_BYTES: usize = 196;
 
 /// Each `publish_*` call that changes something issues one revision.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -32,7 +27,7 @@ pub(crate) struct IndexedState {
     intent_volume_ids: BTreeSet<VolumeId>,
     /// Number of volumes, snapshots and branches.
     catalog_entry_count: usize,
-    catalog_bytes: usize,
+    catalog_bytes: u64,
     group_counts: BTreeMap<NodeId, u32>,
     recent_updates: VecDeque<StateUpdate>,
     /// The arguments of [`Self::apply_update`], while they are recorded.
@@ -63,11 +58,7 @@ impl IndexedState {
 
     /// Estimates the size of the encoded state once every volume is attached.
     pub fn estimate_encoded_bytes(&self) -> u64 {
-        let node_sizes = self.cluster.iter_nodes().map(measure_encoded_bytes);
-        let map_bytes = self.cluster.group_count() as usize * ENCODED_GROUP_BYTES;
-        let table_bytes =
-            measure_encoded_bytes(&(self.cluster.pools(), &self.cluster.gateways().value));
-        (node_sizes.sum::<usize>() + map_bytes + table_bytes + self.catalog_bytes) as u64
+        self.cluster.estimate_encoded_bytes(self.cluster.group_count(), self.catalog_bytes)
     }
 
     /// Returns the number of groups that any incarnation of the node belongs to or joins.
@@ -243,7 +234,7 @@ impl IndexedState {
                 self.intent_volume_ids.insert(volume.volume_id);
             }
             self.catalog_entry_count += count_catalog_entries(volume);
-            self.catalog_bytes += estimate_volume_bytes(volume);
+            self.catalog_bytes += volume.estimate_encoded_bytes();
         }
         for (group_id, group) in &update.groups {
             for node_id in self.cluster.get_group(*group_id).into_iter().flat_map(iter_node_ids) {
@@ -264,17 +255,8 @@ impl IndexedState {
             self.clones.remove(&(parent.volume_id, volume_id));
         }
         self.catalog_entry_count -= count_catalog_entries(volume);
-        self.catalog_bytes -= estimate_volume_bytes(volume);
+        self.catalog_bytes -= volume.estimate_encoded_bytes();
     }
-}
-
-fn measure_encoded_bytes(entry: &impl Serialize) -> usize {
-    encode_value(entry).len()
-}
-
-fn estimate_volume_bytes(volume: &VolumeEntry) -> usize {
-    let writer_bytes = measure_encoded_bytes(&(&volume.holder, &volume.claims));
-    measure_encoded_bytes(volume) + ENCODED_WRITER_BYTES.saturating_sub(writer_bytes)
 }
 
 fn count_catalog_entries(volume: &VolumeEntry) -> usize {

@@ -26,10 +26,6 @@ use crate::pending_limits::LimitLedger;
 use crate::repair::ScrubCursor;
 use crate::rows::RowLedger;
 
-/// The size of a group's entry in a new map, and the size that the controllers assume.
-const MIN_GROUP_BYTES: u64 = 10;
-const ESTIMATED_GROUP_BYTES: u64 = 19;
-
 #[derive(Default)]
 pub(crate) struct Journal {
     contents: RefCell<Contents>,
@@ -43,7 +39,7 @@ pub(crate) struct Journal {
     changed: Notify,
     /// Set while the logged records are those that a damaged store has recovered.
     needs_snapshot: Cell<bool>,
-    /// Bytes that were logged since the size of a snapshot was last measured, if it was.
+    /// Upper bound of the growth of the state's estimate since it was last computed, if it was.
     unmeasured_bytes: Cell<Option<u64>>,
 }
 
@@ -131,6 +127,8 @@ impl Journal {
     /// Queues entries that were just merged into the cluster state.
     pub fn append_state(&self, update: &StateUpdate) {
         self.queue_item(&Item::State(update));
+        let volume_sizes = update.volumes.iter().map(|volume| volume.estimate_encoded_bytes());
+        self.unmeasured_bytes.update(|bytes| Some(bytes? + volume_sizes.sum::<u64>()));
         self.contents.borrow_mut().apply_state(update);
     }
 
@@ -179,10 +177,11 @@ impl Journal {
         let max_unmeasured_bytes = store.get_max_state_bytes() / 16;
         if self.unmeasured_bytes.get().is_none_or(|bytes| bytes > max_unmeasured_bytes) {
             self.unmeasured_bytes.set(Some(0));
-            let encoded_map_bytes = u64::from(state.group_count()) * MIN_GROUP_BYTES;
-            let other_bytes =
-                (self.encode_snapshot(state).len() as u64).saturating_sub(encoded_map_bytes);
-            store.reserve_state_space(other_bytes + u64::from(group_count) * ESTIMATED_GROUP_BYTES);
+            let volume_sizes = state.iter_volumes().map(|volume| volume.estimate_encoded_bytes());
+            let state_bytes = state.estimate_encoded_bytes(group_count, volume_sizes.sum());
+            let mut contents = Vec::new();
+            encode_item(&mut contents, &Item::Contents(&self.contents.borrow()));
+            store.reserve_state_space(state_bytes + contents.len() as u64);
         }
     }
 

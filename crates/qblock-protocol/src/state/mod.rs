@@ -21,6 +21,7 @@ mod pool;
 mod revocations;
 mod settings;
 mod signed;
+mod size;
 mod update;
 mod volume;
 

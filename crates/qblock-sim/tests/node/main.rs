@@ -1,5 +1,6 @@
 //! Directed tests of a node's background work: repair, resolution and reclamation.
 
+mod catalog_size;
 mod floors;
 mod hung_disk;
 mod partition;
