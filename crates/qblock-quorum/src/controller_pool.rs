@@ -1,5 +1,6 @@
 //! Connections to the controllers, and calls that follow their leader.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -11,28 +12,36 @@ use qblock_protocol::{Method, Role};
 use qblock_rpc::{Connection, Refusal, RpcError};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::controller_relay::ControllerRelay;
 use crate::{CallError, Cluster, ControllersUnavailable};
 
 /// Time after which a call tries another controller if the connection is not yet established.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Interval at which an overdue poll asks the other controllers whether they lead.
-const LEADER_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const LEADER_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct ControllerPool {
     controllers: Vec<(String, Option<Connection>)>,
     leader_index: usize,
+    relay: Option<ControllerRelay>,
 }
 
 impl ControllerPool {
     pub(crate) fn new(addresses: &[String]) -> Self {
         let controllers = addresses.iter().map(|address| (address.clone(), None)).collect();
-        Self { controllers, leader_index: 0 }
+        Self { controllers, leader_index: 0, relay: None }
     }
 
     /// Starts with the leader's.
     pub(crate) fn iter_connections(&self) -> impl Iterator<Item = Connection> {
         let (before, from_leader) = self.controllers.split_at(self.leader_index);
-        from_leader.iter().chain(before).filter_map(|(_, connection)| connection.clone())
+        from_leader.iter().chain(before).filter_map(|(address, connection)| {
+            self.get_relayed_connection(address).or_else(|| connection.clone())
+        })
+    }
+
+    fn get_relayed_connection(&self, address: &str) -> Option<Connection> {
+        self.relay.as_ref()?.get_connection(address)
     }
 
     pub(crate) fn list_addresses(&self) -> Vec<String> {
@@ -84,6 +93,7 @@ impl Cluster {
         let total_timeout = self.config.controller_timeout + hold_time;
         let mut backoff = self.create_backoff(total_timeout);
         let mut reason = "no controller address is configured".to_owned();
+        let mut failed_addresses = BTreeSet::new();
         while !self.controllers.borrow().controllers.is_empty() {
             let index = self.controllers.borrow().leader_index;
             let call_timeout = self.config.call_timeout + hold_time;
@@ -101,9 +111,14 @@ impl Cluster {
             };
             match result {
                 Ok(Ok(reply)) => return Ok(reply),
-                Ok(Err(NotLeader { leader_address: address })) => {
+                Ok(Err(NotLeader { leader_address: named_address })) => {
                     reason = "the reachable controllers have no leader".to_owned();
-                    leader_address = address;
+                    leader_address = named_address;
+                    if let Some(leader_address) = &leader_address
+                        && failed_addresses.contains(leader_address)
+                    {
+                        self.start_controller_relay(leader_address, &address);
+                    }
                 }
                 Err(CallError::Rpc(RpcError::Refused(
                     refusal @ (Refusal::PermissionDenied { .. }
@@ -112,7 +127,10 @@ impl Cluster {
                     let (reason, refusal) = (refusal.to_string(), Some(refusal));
                     return Err(ControllersUnavailable { timeout: total_timeout, reason, refusal });
                 }
-                Err(error) => reason = error.to_string(),
+                Err(error) => {
+                    reason = error.to_string();
+                    failed_addresses.insert(address);
+                }
             }
             self.replace_leader(index, leader_address);
             if !backoff.wait_for_retry().await {
@@ -123,7 +141,8 @@ impl Cluster {
     }
 
     /// Once a poll is overdue, asks the other controllers until one of them leads. A leader that is
-    /// cut off fails no call, and its successor would take the polling session for silent.
+    /// cut off fails no call, and its successor would take the polling session for silent. If they
+    /// still follow the polled one, the link to it may have failed.
     async fn find_other_leader(&self, polled_address: &str, hold_time: Duration) -> String {
         sleep(hold_time + LEADER_PROBE_INTERVAL).await;
         loop {
@@ -135,6 +154,12 @@ impl Cluster {
                     let connection = self.connect_controller(index);
                     async move {
                         let list = connection.call(&ListControllers).await.ok()?;
+                        let is_polled_leader = |info: &ControllerInfo| {
+                            info.is_leader && info.address == polled_address
+                        };
+                        if list.controllers.iter().any(is_polled_leader) {
+                            self.start_controller_relay(polled_address, &address);
+                        }
                         // Only a leader knows which controllers are reachable.
                         let is_leader = |info: &ControllerInfo| {
                             info.is_leader
@@ -151,6 +176,23 @@ impl Cluster {
                 }
             }
             sleep_until(next_probe_time).await;
+        }
+    }
+
+    /// A node needs no relay, because the others replace it. And all nodes would ask for one whenever
+    /// the leader stalls.
+    fn start_controller_relay(&self, leader_address: &str, follower_address: &str) {
+        let is_running = |relay: &ControllerRelay| relay.is_running(leader_address);
+        if self.config.is_relay && !self.controllers.borrow().relay.as_ref().is_some_and(is_running)
+        {
+            let relay = ControllerRelay::start(
+                self.network.clone(),
+                self.get_controller_connection(leader_address),
+                leader_address.to_owned(),
+                follower_address.to_owned(),
+                self.config.call_timeout,
+            );
+            self.controllers.borrow_mut().relay = Some(relay);
         }
     }
 
@@ -204,7 +246,11 @@ impl Cluster {
     }
 
     fn connect_controller(&self, index: usize) -> Connection {
-        let (address, connection) = &mut self.controllers.borrow_mut().controllers[index];
+        let pool = &mut *self.controllers.borrow_mut();
+        if let Some(connection) = pool.get_relayed_connection(&pool.controllers[index].0) {
+            return connection;
+        }
+        let (address, connection) = &mut pool.controllers[index];
         connection.take_if(|connection| connection.is_closed());
         connection.get_or_insert_with(|| self.connect_controller_address(address)).clone()
     }

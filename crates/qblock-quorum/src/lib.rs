@@ -8,6 +8,7 @@ mod cluster;
 mod collector;
 mod commit;
 mod controller_pool;
+mod controller_relay;
 mod error;
 mod exchange;
 mod link_probe;

@@ -6,6 +6,7 @@
 mod authority;
 mod call;
 mod connection;
+mod controller_relay;
 mod credentials;
 mod error;
 mod flow;

@@ -1,6 +1,6 @@
 //! An accepted connection, and its requests between their arrival and their replies.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::marker::PhantomData;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker, ready};
@@ -19,7 +19,7 @@ const MAX_UNFINISHED_BYTES: usize = 96 << 20;
 /// bounds the number of handlers.
 const HANDLER_COST_BYTES: usize = 4096;
 /// A connection is not read while more than this much of its replies is unsent.
-const MAX_UNSENT_BYTES: usize = 8 << 20;
+pub(crate) const MAX_UNSENT_BYTES: usize = 8 << 20;
 
 /// The reply to this call, which no client makes, says that the server is working on requests.
 pub(crate) const PROGRESS_CALL_ID: u64 = 0;
@@ -32,6 +32,10 @@ pub struct ServerConnection(Rc<ServerState>);
 
 struct ServerState {
     link: Rc<dyn Link>,
+    /// The client whose requests the link's peer relays.
+    relayed_peer: OnceCell<PeerIdentity>,
+    /// The link to which this process relays the requests.
+    relay_link: OnceCell<Rc<dyn Link>>,
     grantor: Rc<RefCell<WindowGrantor>>,
     is_closed: Cell<bool>,
     closed: Notify,
@@ -53,6 +57,8 @@ impl ServerConnection {
     pub(crate) fn new(link: Rc<dyn Link>, grantor: Rc<RefCell<WindowGrantor>>) -> Self {
         Self(Rc::new(ServerState {
             link,
+            relayed_peer: OnceCell::new(),
+            relay_link: OnceCell::new(),
             grantor,
             is_closed: Cell::new(false),
             closed: Notify::new(),
@@ -63,8 +69,26 @@ impl ServerConnection {
         }))
     }
 
+    /// Returns the sender of the requests, who is not the link's peer if that relays them.
     pub fn peer(&self) -> &PeerIdentity {
-        self.0.link.peer()
+        self.0.relayed_peer.get().unwrap_or_else(|| self.0.link.peer())
+    }
+
+    /// Attributes all later requests to `peer`. Only the first call has an effect.
+    pub fn set_relayed_peer(&self, peer: PeerIdentity) {
+        self.0.relayed_peer.set(peer).ok();
+    }
+
+    pub(crate) fn is_relayed(&self) -> bool {
+        self.0.relayed_peer.get().is_some()
+    }
+
+    pub(crate) fn get_link(&self) -> &dyn Link {
+        &*self.0.link
+    }
+
+    pub(crate) fn get_relay_link(&self) -> &OnceCell<Rc<dyn Link>> {
+        &self.0.relay_link
     }
 
     /// Closes the connection. No further handler starts, and later replies are discarded.
@@ -97,6 +121,7 @@ impl ServerConnection {
             return Poll::Pending;
         }
         ready!(self.0.link.poll_queue_drained(context, MAX_UNSENT_BYTES));
+        ready!(self.poll_relay_capacity(context));
         let frame = ready!(self.0.link.poll_receive_segments(context)).ok();
         Poll::Ready(
             frame

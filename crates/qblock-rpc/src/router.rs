@@ -120,7 +120,9 @@ impl<S: 'static> Router<S> {
         let connection = &guard.0;
         let session = Rc::new((self.create_session)(connection.clone()));
         while let Some(frame) = poll_fn(|context| connection.poll_request(context)).await {
-            self.dispatch_request(connection, &session, frame);
+            if let Some(frame) = connection.relay_request(frame) {
+                self.dispatch_request(connection, &session, frame);
+            }
         }
     }
 
@@ -134,6 +136,10 @@ impl<S: 'static> Router<S> {
         match self.routes.get(&frame.method_id) {
             _ if (self.is_revoked)(peer) => {
                 request.send_refusal(&Refusal::CertificateRevoked { name: peer.name.clone() });
+            }
+            // The client itself is not revoked, so it must try another relay.
+            _ if connection.is_relayed() && (self.is_revoked)(connection.get_link().peer()) => {
+                connection.close();
             }
             Some(route) => route(session, peer.role, request, frame.body),
             None => request.send_refusal(&Refusal::UnknownMethod { method_id: frame.method_id }),

@@ -39,8 +39,10 @@ use qblock_protocol::message::control::{
     ControlError, ControlReply, ListControllers, ProbeControllerDisk,
 };
 use qblock_protocol::message::link::ProbeLink;
+use qblock_protocol::message::relay::{OpenRelay, SetRelayedPeer};
 use qblock_protocol::message::session::{FetchState, LeaderReply, NotLeader};
-use qblock_rpc::{Listener, Network, Router, ServerConnection};
+use qblock_protocol::timeouts::CALL_TIMEOUT;
+use qblock_rpc::{Listener, Network, PeerIdentity, Router, ServerConnection};
 use tokio::time::{sleep, timeout};
 
 #[cfg(feature = "raft")]
@@ -103,6 +105,7 @@ impl Service {
         let router = router.refuse_revoked_peers(move |peer| {
             replica.borrow_machine().cluster().revocations().contains(peer.role, &peer.name)
         });
+        let router = add_relay_routes(router, self.replica.clone());
         let Routes { router, .. } = Routes { service: &self, router }
             .add_replica_route(async |replica, request: FetchState| {
                 replica.create_signed_update(request.known_revision).await
@@ -191,6 +194,23 @@ impl Service {
 
 async fn wait_for_majority<T>(future: impl Future<Output = LeaderReply<T>>) -> LeaderReply<T> {
     timeout(MAJORITY_TIMEOUT, future).await.unwrap_or(Err(NotLeader { leader_address: None }))
+}
+
+/// Lets a client whose link to the leader has failed reach it through this controller.
+fn add_relay_routes(
+    router: Router<ServerConnection>,
+    replica: Rc<Replica>,
+) -> Router<ServerConnection> {
+    router
+        .route(async move |connection, OpenRelay { leader_address }| {
+            let controllers = replica.log.list_controllers().controllers;
+            let relay = connection.start_relay(&*replica.network, &leader_address);
+            controllers.iter().any(|info| info.is_leader && info.address == leader_address)
+                && matches!(timeout(CALL_TIMEOUT, relay).await, Ok(Ok(())))
+        })
+        .route(async |connection, SetRelayedPeer { role, name, certificate_serial }| {
+            connection.set_relayed_peer(PeerIdentity { role, name, certificate_serial });
+        })
 }
 
 struct Routes<'a> {

@@ -1,4 +1,5 @@
-//! Messages with which a client carries packets between nodes that cannot reach each other.
+//! Messages with which a client carries packets between nodes that cannot reach each other, and
+//! with which a follower carries a client's requests to the leader.
 //!
 //! The nodes sign their packets, so the client can lose or repeat one, but not forge it.
 
@@ -7,11 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::define_methods;
+use crate::{Role, define_methods};
 
 define_methods! {
     280: PollRelay => Vec<(String, Bytes)>, [Admin, Gateway];
     281: DeliverPacket => (), [Admin, Gateway];
+    282: OpenRelay => bool, [Admin, Gateway, Monitor];
+    283: SetRelayedPeer => (), [Controller];
 }
 
 /// Time after which a node answers a [`PollRelay`] without packets.
@@ -30,4 +33,18 @@ pub struct DeliverPacket {
     pub source_address: String,
     /// `None` if the relay cannot reach `source_address`.
     pub packet: Option<Bytes>,
+}
+
+/// After the reply `true`, the controller at `leader_address` serves this connection's requests.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenRelay {
+    pub leader_address: String,
+}
+
+/// Names the client whose requests follow on this connection, as its certificate does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetRelayedPeer {
+    pub role: Role,
+    pub name: String,
+    pub certificate_serial: u64,
 }

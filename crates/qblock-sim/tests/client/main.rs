@@ -10,6 +10,7 @@ mod fencing;
 mod flatten;
 mod group_rebuild;
 mod layer_space;
+mod leader_link;
 mod loss_model;
 mod losses;
 mod model;

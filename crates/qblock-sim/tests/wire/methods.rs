@@ -78,7 +78,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     position: StorePositions, ReportPosition, ConfirmStart, FetchPosition, StoreOnWitnesses;
-    relay: PollRelay, DeliverPacket;
+    relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;
     link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus;
     authority: RequestCertificate;
 };
