@@ -154,6 +154,8 @@ fn assert_converted_access(catalog: &EarlierCatalog, expected: [(&str, &str); 9]
         Some((&*volume.name, transfer.source_name.as_deref(), &*transfer.destination_name))
     });
     assert_eq!(Vec::from_iter(transfers), [("migrating", Some("gateway-0"), "gateway-1")]);
+    let mut claims = state.volumes.iter().flat_map(|volume| &volume.claims);
+    assert!(claims.all(|claim| claim.client_history == live::ClientHistory::Reconnecting));
     let highest_revision = live::ClusterState::from(state).highest_revision();
     assert_eq!(highest_revision, catalog.0.cluster().revision());
 }

@@ -168,6 +168,7 @@ fn create_claim(
         target,
         revision,
         state,
-        client_history: ClientHistory::default(),
+        // No earlier format says whether a client reconnects by itself, so each may.
+        client_history: ClientHistory::Reconnecting,
     }
 }
