@@ -206,7 +206,7 @@ TCP would probably have retransmitted the reply; the simulated network does not.
 
 In 2110006672, all processes lost power, and a gateway restarted while every controller and registered node was still down. The schedule then added a node, which could not register.
 The check counted that node as reachable, but neither the gateway's configuration nor the catalog had its address, and it had no catalog to supply.
-For this error, the check now considers only the nodes in the committed catalog. `allows_failed_open_while_only_unregistered_node_is_reachable` runs the seed.
+For this error, the check now considers only the nodes in the committed catalog.
 
 ## Two failures on da91c36
 
@@ -218,7 +218,7 @@ Both come from 201,000 schedules. Message traces showed that both are errors of 
 | 1320060668 | A write got `NotFound` after the faults | The volume was replaced 9 ms earlier, and the check wrote through the deleted one's handle |
 
 The check now repeats its first write until the gateway knows the catalog's attach epoch, and allows `NotFound` there only for another volume's identifier.
-`allows_error_of_handle_whose_volume_was_replaced_during_faults` runs the second seed. The first one passes on later commits even without this change.
+The first seed passes on later commits even without this change.
 On da91c36 with only this change, both seeds pass and seed 2000107949 still fails.
 
 The fence of seed 2000107949 is later than the faults, and remains open: `keeps_attachment_of_holder_that_misses_one_poll_reply` is an expected failure.
@@ -226,7 +226,7 @@ Renewing the session while a reply is overdue was rejected by reasoning. A holde
 
 ## Four failures on 0b38e38
 
-They come from 201,000 schedules. Each seed is an expected failure in the simulator's tests, and nothing was changed for it.
+They come from 201,000 schedules. The seeds repeat these failures only up to 410fc838.
 
 | Seed | Symptom | What is known |
 | --- | --- | --- |

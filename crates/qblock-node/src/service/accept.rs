@@ -338,10 +338,9 @@ impl Acceptance<'_> {
             && (matches!(proposal.content, Content::Block(_))
                 || record.kind == RecordKind::Tombstone
                 || (state.record == record && (state.is_committed || state.is_replicated)))
+            && guard!("R15.write-back-is-replicated")
         {
-            if guard!("R15.write-back-is-replicated") {
-                kind = AcceptKind::Replicated;
-            }
+            kind = AcceptKind::Replicated;
         }
         match space.and_then(|space| self.store_proposal(proposal, kind, space)) {
             Err(_)
@@ -376,10 +375,10 @@ impl Acceptance<'_> {
         let result = acceptor.store.accept_as(kind, key, ballot, record, content, &mut space.slot);
         match &result {
             Ok(_) => {
-                if let Some(claim) = space.claim {
-                    if guard!("R16.missed-key-spends-row") {
-                        acceptor.admission.hold_rows(key, ballot, claim, self.arrival_time);
-                    }
+                if let Some(claim) = space.claim
+                    && guard!("R16.missed-key-spends-row")
+                {
+                    acceptor.admission.hold_rows(key, ballot, claim, self.arrival_time);
                 }
             }
             // The write stays admitted (R2), so its space is kept for the repeated proposal.

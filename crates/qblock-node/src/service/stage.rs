@@ -220,10 +220,8 @@ impl StageContext<'_> {
         let withheld_slots = store.count_withheld_slots(SpaceClass::NewBlock);
         let is_in_flight = guard!("stall.wait-for-work-in-flight") && needed_slots <= settled_slots;
         let is_withheld = needed_slots <= settled_slots + withheld_slots;
-        if is_withheld && !is_in_flight {
-            if guard!("stall.recall-borrowed-slots") {
-                acceptor.pending_limits.recall_borrowed_slots();
-            }
+        if is_withheld && !is_in_flight && guard!("stall.recall-borrowed-slots") {
+            acceptor.pending_limits.recall_borrowed_slots();
         }
         // A repair or replacement can end with fewer slots than are kept for it.
         let kept_slots = withheld_slots + store.get_usage().missing_copy_slots;

@@ -46,10 +46,10 @@ impl State {
         reservation: &mut Reservation,
     ) -> Result<(), WriteError> {
         let mut edit = self.start_edit(CopyKey::for_entry(key))?;
-        if let (None, AcceptKind::PersistOnly { floor }) = (&edit.old, kind) {
-            if guard!("R15.persist-keeps-floor") {
-                edit.new.base = BlockState::from_floor(floor);
-            }
+        if let (None, AcceptKind::PersistOnly { floor }) = (&edit.old, kind)
+            && guard!("R15.persist-keeps-floor")
+        {
+            edit.new.base = BlockState::from_floor(floor);
         }
         let accepted = edit.new.get_state();
         if ballot < accepted.ballot || (ballot == accepted.ballot && record != accepted.record) {
