@@ -121,11 +121,30 @@ impl VirtualMachine {
 
     /// `destination` must have been started with `-incoming`.
     pub fn migrate_to(&mut self, destination: &mut Self) {
+        self.start_migration(destination, 1 << 30);
+        self.wait_for_status("postmigrate");
+        destination.wait_for_status("running");
+    }
+
+    /// Kills `destination` while it receives the guest's memory.
+    pub fn fail_migration_to(&mut self, mut destination: Self) {
+        self.start_migration(&mut destination, 100 << 10);
+        self.wait_for_migration_status("active");
+        drop(destination);
+        self.wait_for_migration_status("failed");
+    }
+
+    #[track_caller]
+    fn wait_for_migration_status(&mut self, expected_status: &str) {
+        let query_migration = || self.call_monitor("query-migrate", json!({}));
+        wait_until(query_migration, |reply| reply["status"] == expected_status);
+    }
+
+    fn start_migration(&mut self, destination: &mut Self, bytes_per_second: u64) {
+        self.call_monitor("migrate-set-parameters", json!({ "max-bandwidth": bytes_per_second }));
         let address = &destination.call_monitor("query-migrate", json!({}))["socket-address"][0];
         let uri = format!("tcp:127.0.0.1:{}", address["port"].as_str().unwrap());
         self.call_monitor("migrate", json!({ "uri": uri }));
-        self.wait_for_status("postmigrate");
-        destination.wait_for_status("running");
     }
 }
 

@@ -154,7 +154,7 @@ fn migrates_there_and_back_and_continues_after_failed_migration() {
             std::mem::replace(&mut guest, destination).quit();
             scenario.assert_text(&format!("on-{gateway_index}"));
         }
-        drop(scenario.start_destination(1, &export_name));
+        guest.fail_migration_to(scenario.start_destination(1, &export_name));
         scenario.cluster.run("volume transfer disk --to gateway-0");
         guest.run_command(&format_write("continued"));
         let mut destination = scenario.start_destination(1, &export_name);
@@ -188,6 +188,45 @@ fn refuses_guest_after_revert_and_after_reuse_of_its_name() {
 
         guest.run_command("! dd if=/dev/vda of=/dev/null bs=4096 count=1 iflag=direct");
         assert_write_fails(&mut guest);
+        scenario.assert_text("new");
+    });
+}
+
+/// The steps of docs/nbd.md, none of which is forced.
+#[test]
+#[ignore = "requires Debian on x86-64, and downloads QEMU and a kernel with apt-get"]
+fn needs_no_unlock_for_migration_revert_and_reuse_of_name_after_gateway_restart() {
+    run_scenario(|scenario| {
+        let (cluster, export_name) = (&scenario.cluster, scenario.attach_volume(0));
+        let mut guest =
+            scenario.boot_guest(&cluster.get_gateway_address(0), &export_name, RECONNECT_SECONDS);
+        guest.run_command(&format_write("base"));
+        cluster.run("snapshot create disk@base");
+        scenario.restart_gateway("gateway-0", Signal::TERM);
+        guest.run_command(&format_write("reconnected"));
+
+        // The guest writes nothing on gateway-1.
+        for gateway_index in [1, 0] {
+            let mut destination = scenario.start_destination(gateway_index, &export_name);
+            guest.migrate_to(&mut destination);
+            std::mem::replace(&mut guest, destination).quit();
+        }
+        scenario.restart_gateway("gateway-0", Signal::KILL);
+        guest.run_command(&format_write("returned"));
+        guest.quit();
+        cluster.run("volume detach disk");
+        cluster.run("snapshot revert disk@base --yes");
+
+        scenario.assert_text("base");
+        let mut guest = scenario.start_writer(0, RECONNECT_SECONDS, "reverted");
+        scenario.restart_gateway("gateway-0", Signal::KILL);
+        guest.run_command(&format_write("reconnected"));
+        guest.quit();
+        cluster.run("volume detach disk");
+        cluster.run("volume delete disk --yes");
+        cluster.run("volume create disk --size 16MiB");
+
+        scenario.start_writer(0, RECONNECT_SECONDS, "new").quit();
         scenario.assert_text("new");
     });
 }
