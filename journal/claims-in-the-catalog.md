@@ -53,9 +53,8 @@ leader fails between the two steps. The displacement is all that is needed, so t
 
 ## What remains by bare name
 
-A gateway restarts under an idle guest. Another client then writes through that gateway and disconnects, which ends the loss and with it the claim. The idle guest is now unknown, and
-can overwrite a later writer. Letting only a reconnecting client end a loss would not help against `qemu-io`, and would keep a volume open after every restart under fio. It is the condition that two
-clients do not write to one bare name on one gateway. An ID has no such case.
+A gateway restarts under an idle guest, and another client writes through that gateway and disconnects. The first version then forgot the guest. Letting only a reconnecting client end a loss seemed
+useless against `qemu-io`, and to keep a volume open after every restart under fio. [idle-guests-by-bare-name.md](idle-guests-by-bare-name.md) corrects that, and what is said above of a second transfer's source.
 
 ## Measurement
 
