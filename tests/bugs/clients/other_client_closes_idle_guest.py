@@ -2,10 +2,11 @@
 """A gateway restarts under an idle guest. Another client then trims one unused block through it, and disconnects.
 
 `volume delete` without --force must still be refused. --control: that client only reads.
---tcp: the guest uses TCP.
+--tcp: the guest uses TCP. --plain: the other client does not negotiate as QEMU does.
 """
 
 import contextlib
+import sys
 
 import nbd
 from local_cluster import BLOCK_BYTES, IS_CONTROL, MIB, LocalCluster, run_test
@@ -17,7 +18,11 @@ def test_deletion():
         cluster.attach_guest(0)
         start_guest(cluster, 0, "quickstart").check_command("write -P 1 0 64k")
         cluster.restart_gateway(0)
-        handle = cluster.open_export(0, "quickstart")
+        if "--plain" in sys.argv:
+            handle = nbd.NBD()
+            handle.connect_uri(cluster.get_uri(0, "quickstart"))
+        else:
+            handle = cluster.open_export(0, "quickstart")
         with contextlib.suppress(nbd.Error):
             (handle.pread if IS_CONTROL else handle.trim)(BLOCK_BYTES, MIB)
         handle.shutdown()

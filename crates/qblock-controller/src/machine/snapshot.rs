@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{ControlError, HolderAction, OpenTarget};
 use qblock_protocol::{ClaimState, Holder, LayerId, Snapshot, VolumeEntry};
+use shell_words::quote;
 
 use super::access::{check_closed, restore_closed_claims, retire_snapshot_claims};
 use super::catalog::{CommandContext, check_complete};
@@ -187,6 +188,12 @@ pub(super) fn check_snapshot_name(
         let (name, snapshot_name) = (volume.name.clone(), snapshot_name.into());
         return Err(ControlError::SnapshotExists { name, snapshot_name });
     }
+    ensure_argument!(
+        !volume.reserved_snapshot_names.contains(snapshot_name),
+        "a client from before an upgrade or a restore can reconnect to the earlier snapshot \
+         {snapshot_name:?}; choose another name, or stop such clients and run `qblock volume unlock {}`",
+        quote(&volume.name)
+    );
     Ok(())
 }
 

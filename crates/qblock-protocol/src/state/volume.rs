@@ -104,6 +104,14 @@ pub struct VolumeEntry {
     /// forced command makes them stale claims (W2).
     #[serde(default, skip_serializing_if = "is_default")]
     pub closed_claims: Vec<Claim>,
+    /// The latest transfer of the bare name, until its completion or withdrawal. Unlike `transfer`, it outlasts
+    /// a cancellation, which does not stop the guest's migration (W6).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unfinished_transfer: Option<Transfer>,
+    /// The snapshots that were deleted while `permitted_gateways` was set. A client without a claim can
+    /// reconnect to such a name, so it is not reused until an unlock (W4).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reserved_snapshot_names: BTreeSet<String>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

@@ -332,7 +332,6 @@ async fn assert_late_destination_refused(fleet: &Fleet, end_transfer: impl Async
 }
 
 #[test]
-#[should_panic(expected = "on an `Ok` value")]
 fn refuses_guest_whose_destination_opens_after_forced_revert() {
     run_by_id_and_name(async |fleet| {
         assert_late_destination_refused(fleet, async || fleet.revert_volume(true).await.unwrap())
@@ -341,7 +340,6 @@ fn refuses_guest_whose_destination_opens_after_forced_revert() {
 }
 
 #[test]
-#[should_panic(expected = "on an `Ok` value")]
 fn refuses_guest_whose_destination_opens_after_reuse_of_name() {
     run_by_id_and_name(async |fleet| {
         assert_late_destination_refused(fleet, async || fleet.replace_volume(true).await.unwrap())
@@ -350,7 +348,6 @@ fn refuses_guest_whose_destination_opens_after_reuse_of_name() {
 }
 
 #[test]
-#[should_panic(expected = "on an `Ok` value")]
 fn refuses_guest_whose_destination_opens_after_failover() {
     run_by_id_and_name(async |fleet| {
         let fail_over = async || {

@@ -109,6 +109,9 @@ impl StateMachine {
     fn lock_writers(&mut self, volume: &mut VolumeEntry, gateway_name: Option<&str>) {
         let has_writer = volume.iter_head_claims().any(|claim| claim.state == ClaimState::Writer);
         let destination_name = volume.transfer.take().map(|transfer| transfer.destination_name);
+        restore_closed_claims(volume, ClaimState::Locked, |claim| {
+            gateway_name.is_none_or(|name| claim.owner.name == name)
+        });
         self.mark_claims_stale(volume, ClaimState::Locked, |claim| match gateway_name {
             Some(name) => claim.owner.name == name,
             None => match claim.state {
@@ -118,9 +121,6 @@ impl StateMachine {
                 }
                 ClaimState::Displaced | ClaimState::Locked => false,
             },
-        });
-        restore_closed_claims(volume, ClaimState::Locked, |claim| {
-            gateway_name.is_none_or(|name| claim.owner.name == name)
         });
         if volume.holder.as_ref().is_none_or(|it| gateway_name.is_none_or(|name| it.name == name)) {
             self.raise_attach_epoch(volume);

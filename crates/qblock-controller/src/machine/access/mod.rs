@@ -22,6 +22,7 @@ pub(super) use self::names::retire_snapshot_claims;
 pub(super) use self::reports::ReportSequences;
 pub(crate) use self::survey::{ClientStatus, Survey};
 pub(super) use self::transfer::cancel_bare_transfer;
+use self::transfer::mark_destination_stale;
 use super::{Output, StateMachine};
 
 /// The result of a command that changes who may write.
@@ -59,6 +60,7 @@ impl StateMachine {
                 set_claim_state(claim, state);
             }
         }
+        mark_destination_stale(volume);
         volume.writer_revision = self.state.get_next_revision();
     }
 

@@ -21,7 +21,7 @@ impl StateMachine {
         if volume.permitted_gateways.is_some() {
             table.restricted_names.insert(volume.name.clone());
         }
-        volume.transfer = None;
+        (volume.transfer, volume.unfinished_transfer) = (None, None);
         volume.closed_claims.clear();
         self.publish_gateway_table(table);
     }
@@ -71,6 +71,9 @@ fn merge_claims(claims: &mut Vec<Claim>, added: Vec<Claim>) {
 
 /// Precedes the deletion of a snapshot.
 pub(in crate::machine) fn retire_snapshot_claims(volume: &mut VolumeEntry, snapshot_name: &str) {
+    if volume.permitted_gateways.is_some() && guard!("W4.restricted-snapshot-name-is-reserved") {
+        volume.reserved_snapshot_names.insert(snapshot_name.into());
+    }
     volume.claims.retain_mut(|claim| {
         let is_selected = claim.snapshot_name.as_deref() == Some(snapshot_name);
         if is_selected {

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{Claim, ClaimState, Transfer, VolumeEntry, guard};
+use qblock_protocol::{
+    Claim, ClaimId, ClaimState, ClientHistory, Holder, Transfer, VolumeEntry, guard,
+};
+use shell_words::quote;
 
 use super::{ClientStatus, Survey, check_unattached, find_head_claim, set_claim_state};
 use crate::machine::catalog::check_complete;
@@ -63,6 +66,8 @@ impl StateMachine {
             }
             volume.transfer = Some(Transfer { source_name, destination_name, revision });
         }
+        volume.unfinished_transfer =
+            volume.transfer.clone().filter(|_| volume.attachments.is_empty());
         Ok(self.publish_access_change(volume, None))
     }
 }
@@ -72,6 +77,7 @@ impl StateMachine {
 pub(super) fn complete_transfer(volume: &mut VolumeEntry, survey: &Survey, is_fenced: bool) {
     let Transfer { source_name, destination_name, revision } =
         volume.transfer.take().expect("the caller has found the transfer");
+    volume.unfinished_transfer = None;
     let mut attachments = volume.attachments.iter_mut();
     if let Some(attachment) = attachments.find(|it| source_name.as_ref() == Some(&it.gateway_name))
     {
@@ -88,6 +94,34 @@ pub(super) fn complete_transfer(volume: &mut VolumeEntry, survey: &Survey, is_fe
     }
     if let Some(claim) = find_head_claim_mut(volume, &destination_name) {
         claim.revision = revision;
+    }
+}
+
+/// A guest that has become stale on a transfer's source can still migrate. The destination therefore gets a
+/// claim in the same state, unless it has one. Its gateway adopts that as lost.
+pub(super) fn mark_destination_stale(volume: &mut VolumeEntry) {
+    let Some(Transfer { source_name, destination_name, revision }) =
+        volume.unfinished_transfer.clone()
+    else {
+        return;
+    };
+    let source = source_name.and_then(|name| find_head_claim(volume, &name));
+    let source = source.filter(|claim| claim.is_gateway && claim.revision <= revision).cloned();
+    if source.as_ref().is_some_and(|claim| !claim.state.is_stale()) {
+        return;
+    }
+    volume.unfinished_transfer = None;
+    if let Some(source) = source
+        && guard!("W6.destination-shares-staleness")
+        && find_head_claim(volume, &destination_name).is_none()
+    {
+        volume.closed_claims.retain(|claim| claim.owner.name != destination_name);
+        volume.claims.push(Claim {
+            claim_id: ClaimId::new(!source.claim_id.get()),
+            owner: Holder { name: destination_name, session_id: 0 },
+            client_history: ClientHistory::default(),
+            ..source
+        });
     }
 }
 
@@ -188,7 +222,7 @@ fn check_destination(
         "{destination_name:?} has a writer of volume {:?}; stop its guest, and run `qblock volume \
          unlock {}` if that was killed",
         volume.name,
-        volume.name
+        quote(&volume.name)
     );
     Ok(())
 }

@@ -86,6 +86,7 @@ impl StateMachine {
         survey: &Survey,
     ) {
         volume.permitted_gateways = None;
+        volume.reserved_snapshot_names.clear();
         let claims = volume.claims.iter().filter(|claim| {
             !claim.state.is_active()
                 && (volume.is_target_of(claim) || !survey.has_former_client(claim))

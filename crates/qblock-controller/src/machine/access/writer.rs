@@ -3,7 +3,7 @@
 use qblock_protocol::message::control::{AttachWriter, ControlError};
 use qblock_protocol::{AccessRefusal, Claim, ClaimState, VolumeEntry, WriterId, guard};
 
-use super::transfer::{cancel_bare_transfer, complete_transfer};
+use super::transfer::{cancel_bare_transfer, complete_transfer, mark_destination_stale};
 use super::{ClientStatus, Survey, find_head_claim, restore_closed_claims, set_claim_state};
 use crate::machine::catalog::check_complete;
 use crate::machine::{CommandResult, Output, StateMachine};
@@ -66,6 +66,7 @@ impl StateMachine {
                 survey.get_claim_status(claim) == ClientStatus::Silent
             });
             volume.closed_claims.clear();
+            mark_destination_stale(&mut volume);
             volume.writer_revision = self.state.get_next_revision();
         }
         if !request.keeps_epoch {

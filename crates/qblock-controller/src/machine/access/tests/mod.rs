@@ -325,6 +325,30 @@ fn cancels_transfer_of_bare_name_if_another_guest_can_have_written() {
 }
 
 #[test]
+fn gives_state_of_stale_source_to_destination_that_has_yet_to_open() {
+    assert_states(
+        "open a; write a; transfer b; ",
+        &[
+            ("force-revert", "a:locked b:locked"),
+            ("force-detach", "a:locked b:locked"),
+            ("force-delete; create", "a:displaced b:displaced"),
+            ("silence a; fence; open c; write c", "a:displaced b:displaced c:writer holder:c"),
+            ("force-revert; unlock; open b; write b", "b:writer holder:b"),
+            ("write a", "a:writer a>b holder:a"),
+            ("transfer a; force-revert", "a:locked"),
+            ("close a; open c; write c", "c:writer holder:c"),
+            ("close a; open a; force-revert", "a:locked"),
+        ],
+    );
+}
+
+#[test]
+fn reuses_snapshot_name_after_upgrade_only_after_unlock() {
+    let steps = "delete-snapshot; create-snapshot !earlier snapshot; unlock; create-snapshot";
+    assert_states("permit a; ", &[(steps, "")]);
+}
+
+#[test]
 fn completes_transfer_by_further_transfer_from_its_destination() {
     assert_states(
         "open a; write a; transfer b; open b; ",

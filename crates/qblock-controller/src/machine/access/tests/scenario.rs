@@ -99,6 +99,7 @@ impl Scenario {
             }
             ["delete" | "force-delete"] => VolumeCommand::Delete { is_forced },
             ["delete-snapshot"] => VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() },
+            ["create-snapshot"] => VolumeCommand::CreateSnapshot { snapshot_name: "base".into() },
             ["rename"] => VolumeCommand::Rename { new_name: "other".into() },
             ["unlock"] => VolumeCommand::Unlock,
             ["unlock-all" | "unlock-restrictions"] => {
