@@ -4,7 +4,7 @@ use qblock_protocol::message::control::PollSession;
 use qblock_sim::{Message, RuleAction};
 use std::time::Duration;
 
-use qblock_sim::fleet::{ClientKind, Fleet, ListenerKind, StreamEnd, VOLUME_NAME};
+use qblock_sim::fleet::{ClientKind, Fleet, GuestError, ListenerKind, StreamEnd, VOLUME_NAME};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -324,11 +324,17 @@ async fn assert_late_destination_refused(fleet: &Fleet, end_transfer: impl Async
     end_transfer().await;
     recover(fleet).await;
 
-    if guest.connect_destination(1).await.is_ok() {
-        guest.finish_migration();
+    match guest.connect_destination(1).await {
+        Ok(()) => {
+            guest.finish_migration();
+            assert_write_refused(&guest).await;
+        }
+        // The guest stays on the source, where a deleted volume gives `EIO`.
+        Err(error) => {
+            assert!(matches!(error, GuestError::HandshakeRefused(_)), "error={error:?}");
+            guest.write(0).await.unwrap_err();
+        }
     }
-
-    assert_write_refused(&guest).await;
 }
 
 #[test]
