@@ -46,4 +46,5 @@ The first would corrupt a connected guest's filesystem too. A claim that an upgr
 | Such a client dies behind a stalled proxy, and its write arrives after its successor's | It equals the older connection of a live multi-conn client, whose write must apply. The write was never acknowledged, so the history is linearizable |
 | The older TCP connection's unanswered write before `NBD_CMD_DISC` is dropped | It equals the delayed end of a connection whose successor has written. Applying it could lose an acknowledged write; dropping it loses none |
 | A reader without a leader sees a dead gateway's write appear | Only a new attach epoch can exclude that write, the reader cannot tell a dead holder from a live one, and promise 3 forbids the read to wait |
-| A client of a volume that was deleted before the upgrade reads a reused name | The earlier release kept no record. Refusing every reader until the unlock is possible, and would stop all backups |
+| On a multi-attach volume, a resent write follows another gateway's | The writes are concurrent, so either order is right. NBD has no request identity by which a second application could be recognized |
+| A client of a volume that was deleted before the upgrade reads a reused name, or a reader of 0.1.0 runs through `unlock --all` | The earlier release kept no record. Refusing every reader until the unlock is possible, and would stop all backups |

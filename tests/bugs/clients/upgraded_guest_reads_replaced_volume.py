@@ -45,13 +45,14 @@ def start_client(cluster):
     # qemu-io opens a read-only export only with -r.
     create_process = subprocess.Popen
     with patch("subprocess.Popen", lambda command, **options: create_process([*command, "-r"], **options)):
-        return cluster.start_qemu(0, "quickstart@nightly")
+        return cluster.start_qemu(0, "quickstart@nightly", SHORT_RECONNECT_SECONDS)
 
 
 def replace_target(cluster):
     if IS_SNAPSHOT:
         cluster.run_qblock("snapshot", "delete", "quickstart@nightly", "--yes")
-        cluster.run_qblock("snapshot", "create", "quickstart@nightly")
+        result = cluster.run_qblock("snapshot", "create", "quickstart@nightly", check=False)
+        assert result.returncode == 0 or "qblock volume unlock quickstart" in result.stderr, result.stderr
     else:
         cluster.run_qblock("volume", "delete", "quickstart", "--force", "--yes")
         cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")
@@ -80,6 +81,8 @@ def test_upgrade():
             cluster.restart_gateway(0)
         client.kill_process()
         cluster.run_qblock("volume", "unlock", "quickstart")
+        if IS_SNAPSHOT and "nightly" not in cluster.get_volume_info("quickstart")["snapshots"]:
+            cluster.run_qblock("snapshot", "create", "quickstart@nightly")
         start_guest(cluster, 0, "quickstart").check_command("read -P 0 0 4k")
         return False, "only new clients have read the other target"
 

@@ -191,7 +191,8 @@ pub enum AccessRefusal {
     Attached { name: String, gateway_names: Vec<String> },
     #[error(
         "the claim of {client_name:?} on volume {name:?} is {state}, because its clients can be stale; \
-         stop the guests that used the volume there, and run `qblock volume unlock {}`",
+         stop the old guests on each gateway that `qblock volume info {0}` lists, and run `qblock volume \
+         unlock {0}`",
         quote(.name)
     )]
     StaleClaim { name: String, client_name: String, state: ClaimState },
@@ -208,7 +209,7 @@ pub enum AccessRefusal {
     ClaimEnded { name: String },
     #[error(
         "a client of {gateway_name:?} used the name {name:?} for other data, and can reconnect; stop \
-         it, and run `qblock volume unlock {}`",
+         it and the volume's other old guests, and run `qblock volume unlock {}`",
         quote(.name.split('@').next().unwrap_or_default())
     )]
     NameReused { name: String, gateway_name: String },
