@@ -52,7 +52,7 @@ const ARCHIVE_SIGNATURES: [Signature; 15] = [
 
 /// Streams and images that no common program converts from a file: a description with the way to
 /// obtain a raw image, and the signature's offset and value.
-const FOREIGN_SIGNATURES: [Signature; 9] = [
+const FOREIGN_SIGNATURES: [Signature; 15] = [
     ("a Ceph RBD diff; run `rbd export` instead of `rbd export-diff`", 0, b"rbd diff v"),
     ("a Ceph RBD stream; run `rbd export` without --export-format 2", 0, b"rbd image v"),
     ("a Proxmox backup; unpack it with `vma extract`", 0, b"VMA\0\0\0\0\x01"),
@@ -62,6 +62,16 @@ const FOREIGN_SIGNATURES: [Signature; 9] = [
     ("an ntfsclone image; restore it with `ntfsclone --restore-image`", 0, b"\0ntfsclone-image"),
     ("an Android sparse image; expand it with `simg2img`", 0, b"\x3a\xff\x26\xed"),
     ("an Expert Witness image; convert it with `ewfexport`", 0, b"EVF\x09\x0d\x0a\xff\0"),
+    (
+        "a btrfs metadata dump; restore it with `btrfs-image -r`",
+        0,
+        b"\x8b\x66\x95\x72\xe2\x25\x5c\xbd",
+    ),
+    ("an ext4 metadata dump; run `e2image` with -ra", 4, b"Ext2 Image 1.0"),
+    ("an XFS metadata dump; restore it with `xfs_mdrestore`", 0, b"XFSM"),
+    ("encrypted; decrypt it with `gpg -d`", 0, b"-----BEGIN PGP MESSAGE-----"),
+    ("encrypted; decrypt it with `gpg -d`", 0, b"\x8c\x0d\x04"),
+    ("encrypted; decrypt it with `openssl enc -d`", 0, b"Salted__"),
 ];
 
 /// A file that is not a raw image.
@@ -132,6 +142,22 @@ mod tests {
         }
         for header in [&b"rbd diff v1\ns"[..], b"rbd diff v2\ns", b"rbd image v2\nE"] {
             assert!(matches!(detect_format(header, &[]), Some(Foreign(_))), "header={header:?}");
+        }
+    }
+
+    #[test]
+    fn detects_encrypted_files_and_metadata_dumps() {
+        // The first bytes that each command has written.
+        let cases: [(_, &[u8]); 6] = [
+            ("btrfs-image", b"\x8b\x66\x95\x72\xe2\x25\x5c\xbd\0\0"),
+            ("e2image", b"\x10\xb7\x2b\x7fExt2 Image 1.0\0\0"),
+            ("gpg --armor --symmetric", b"-----BEGIN PGP MESSAGE-----\n"),
+            ("gpg --symmetric", b"\x8c\x0d\x04\x09\x03\x02\x42\xf9"),
+            ("openssl enc", b"Salted__\x6f\xe2"),
+            ("xfs_metadump", b"XFSM\0\x3f\x09\x03"),
+        ];
+        for (command, header) in cases {
+            assert!(matches!(detect_format(header, &[]), Some(Foreign(_))), "command={command}");
         }
     }
 
