@@ -184,6 +184,10 @@ impl StateMachine {
 
     fn check_new_name(&self, name: &str) -> Result<(), ControlError> {
         validate_name("volume name", name)?;
+        ensure_value!(
+            !matches!(name, "." | ".."),
+            "volume name {name:?} is a dot segment, which QEMU removes from a URI; choose another"
+        );
         match self.state.find_volume(name) {
             Some(volume) => check_not_deleting(volume)
                 .and(Err(ControlError::VolumeExists { name: name.into() })),

@@ -174,7 +174,7 @@ async fn refuses_invalid_names_sizes_and_settings() {
         let cluster = TestCluster::start(3, 4).await;
         cluster.create_volume("disk").await;
         let revision = cluster.fetch_state().await.revision();
-        let creations = ["", "a@b", "a/b", " a", "a\nb", &"a".repeat(129)]
+        let creations = ["", ".", "..", "a@b", "a/b", " a", "a\nb", &"a".repeat(129)]
             .map(|name| build_creation(name, false));
         let resizes = [0, GIB - 1, MAX_VOLUME_BYTES + 1].map(|size_bytes| AdminCommand::Volume {
             name: "disk".into(),
