@@ -52,9 +52,18 @@ pub struct ClusterOptions {
     /// Number of nodes
     #[arg(long, default_value_t = 7, value_parser = value_parser!(u32).range(3..))]
     pub nodes: u32,
+    /// Number of racks, to which the nodes are assigned in turn [default: one for each node]
+    #[arg(long, value_parser = value_parser!(u32).range(3..))]
+    racks: Option<u32>,
     /// Quota of each node
     #[arg(long, default_value = "64MiB")]
     pub quota: ByteSize,
+}
+
+impl ClusterOptions {
+    pub fn get_rack_count(&self) -> u32 {
+        self.racks.unwrap_or(self.nodes).min(self.nodes)
+    }
 }
 
 /// Starts a cluster, injects faults under load, checks the result and stops the cluster.
@@ -92,8 +101,9 @@ async fn start_and_check(
     let LocalOptions { cluster, workload: workload_options, faults: mix, .. } = options;
     let WorkloadOptions { seed, duration, .. } = *workload_options;
     let (node_count, quota_bytes) = (cluster.nodes, cluster.quota.as_u64());
+    let rack_count = cluster.get_rack_count();
     let arguments = format!(
-        "cluster up --detach --nbd-port 0 --nodes {node_count} --racks {node_count} \
+        "cluster up --detach --nbd-port 0 --nodes {node_count} --racks {rack_count} \
          --quota {quota_bytes} --gateways {GATEWAY_COUNT}"
     );
     let addresses = command_line.run_command(&arguments).await?["gateway_addresses"].take();
@@ -122,7 +132,7 @@ async fn start_and_check(
     }
     let fill_bytes = quota_bytes * u64::from(node_count) / REPLICA_COUNT;
     let workload = Workload::create(command_line, gateways, workload_options, fill_bytes).await?;
-    let injector = Injector::new(&workload, node_count, quota_bytes, disks, seed);
+    let injector = Injector::new(&workload, cluster, disks, seed);
     let inject_faults = async {
         if options.previous_qblock.is_none() {
             return injector.inject_faults(*mix, duration).await;

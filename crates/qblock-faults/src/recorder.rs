@@ -1,13 +1,16 @@
 //! The clock, the history and the event counts of one run.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use qblock_history::{History, Request};
 use qblock_nbd::Address;
+use tokio::time::sleep;
+
+use crate::command::RETRY_INTERVAL;
 
 const MAX_PRINTED_VIOLATION_COUNT: usize = 5;
 
@@ -29,6 +32,8 @@ pub struct Recorder {
     export_names: RefCell<Vec<String>>,
     event_counts: RefCell<BTreeMap<String, u64>>,
     longest_request: Cell<Duration>,
+    /// The start of each request that has no reply yet, and needs no controller.
+    pending_ticks: RefCell<BTreeSet<u64>>,
     /// The gateways to which a write has been sent, by export name.
     writer_addresses: RefCell<BTreeMap<String, Vec<Address>>>,
 }
@@ -42,6 +47,7 @@ impl Recorder {
             export_names: RefCell::default(),
             event_counts: RefCell::default(),
             longest_request: Cell::default(),
+            pending_ticks: RefCell::default(),
             writer_addresses: RefCell::default(),
         }
     }
@@ -97,8 +103,27 @@ impl Recorder {
         self.history.borrow_mut().requests.push(request);
     }
 
-    pub fn record_latency(&self, latency: Duration) {
+    /// Records the latency of `request`, which must not be cancelled.
+    pub async fn measure_request<T>(
+        &self,
+        may_attach: bool,
+        request: impl Future<Output = T>,
+    ) -> T {
+        let start = self.take_tick();
+        self.pending_ticks.borrow_mut().extend((!may_attach).then_some(start));
+        let result = request.await;
+        self.pending_ticks.borrow_mut().remove(&start);
+        let latency = Duration::from_nanos(self.take_tick() - start);
         self.longest_request.update(|longest| longest.max(latency));
+        result
+    }
+
+    /// Returns once every request so far has ended, except those that may await an attachment.
+    pub async fn wait_for_pending_requests(&self) {
+        let now = self.take_tick();
+        while self.pending_ticks.borrow().first().is_some_and(|&start| start < now) {
+            sleep(RETRY_INTERVAL).await;
+        }
     }
 
     pub fn get_longest_request(&self) -> Duration {

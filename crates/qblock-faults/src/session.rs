@@ -179,10 +179,10 @@ impl<'a> Session<'a> {
         connection: &Connection,
         call: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<Result<T, ClientError>> {
-        let start_time = Instant::now();
-        let result = (timeout(RECOVERY_TIMEOUT, call).await)
+        let may_attach = !self.is_only_writer || !connection.has_acknowledged_write.get();
+        let request = timeout(RECOVERY_TIMEOUT, call);
+        let result = (self.recorder.measure_request(may_attach, request).await)
             .with_context(|| format!("no reply within timeout={RECOVERY_TIMEOUT:?}"))?;
-        self.recorder.record_latency(start_time.elapsed());
         if matches!(result, Err(ClientError::Connection(_))) {
             connection.is_broken.set(true);
         }
@@ -253,8 +253,10 @@ impl Drop for SentWrite<'_> {
 /// No fault outlasts the quorum timeout, so only a fence or absent controllers can fail a write.
 fn is_io_error_allowed(error: &ClientError, duration: Duration) -> bool {
     let message = error.to_string();
+    // The error of a write without a quorum or certificate can advise starting the controllers.
+    let lacks_controllers = message.contains("controller") && !message.contains("group_id=");
     message.contains("was taken over or detached by force")
-        || (message.contains("controller") && duration >= ATTACH_TIMEOUT)
+        || (lacks_controllers && duration >= ATTACH_TIMEOUT)
 }
 
 fn convert_to_bytes(pages: &Range<u64>) -> (u64, u32) {

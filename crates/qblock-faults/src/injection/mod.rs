@@ -2,6 +2,7 @@
 
 mod plan;
 mod process;
+mod reboots;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use self::process::CONTROLLER_COUNT;
 pub use self::process::{Process, ProcessName, Role};
 use crate::command::iter_items;
 use crate::disk::{DiskMode, VolatileDisk};
+use crate::local::ClusterOptions;
 use crate::workload::Workload;
 
 pub const GATEWAY_COUNT: u32 = 3;
@@ -41,6 +43,7 @@ const MAX_START_DELAY: Duration = Duration::from_millis(150);
 pub struct Injector<'a> {
     workload: &'a Workload<'a>,
     node_count: u32,
+    rack_count: u32,
     quota_bytes: u64,
     /// Empty unless the faults need them.
     disks: &'a BTreeMap<ProcessName, VolatileDisk>,
@@ -50,12 +53,18 @@ pub struct Injector<'a> {
 impl<'a> Injector<'a> {
     pub fn new(
         workload: &'a Workload<'a>,
-        node_count: u32,
-        quota_bytes: u64,
+        cluster: &ClusterOptions,
         disks: &'a BTreeMap<ProcessName, VolatileDisk>,
         seed: u64,
     ) -> Self {
-        Self { workload, node_count, quota_bytes, disks, rng: SmallRng::seed_from_u64(seed).into() }
+        Self {
+            workload,
+            node_count: cluster.nodes,
+            rack_count: cluster.get_rack_count(),
+            quota_bytes: cluster.quota.as_u64(),
+            disks,
+            rng: SmallRng::seed_from_u64(seed).into(),
+        }
     }
 
     /// Runs at least one step. All processes are running when this succeeds.
@@ -63,8 +72,13 @@ impl<'a> Injector<'a> {
         let deadline = Instant::now() + duration;
         self.run_command("config set replacement_grace_period 6s").await?;
         loop {
-            let step = Step::generate(&mut self.rng.borrow_mut(), self.node_count, mix);
-            self.run_step(&step, mix).await.with_context(|| format!("in the step with {step}"))?;
+            if mix == FaultMix::Reboots {
+                self.run_reboot_steps().await?;
+            } else {
+                let step = Step::generate(&mut self.rng.borrow_mut(), self.node_count, mix);
+                let result = self.run_step(&step, mix).await;
+                result.with_context(|| format!("in the step with {step}"))?;
+            }
             self.check_processes()?;
             // A power loss tests nothing if it finds every sector synced.
             let is_untested =

@@ -42,6 +42,8 @@ pub enum FaultMix {
     Restarts,
     /// Kill all gateways and controllers, one node and some that lag, and read without two nodes in turn
     Outages,
+    /// Reboot machines while a rack is down, or restore one while another is down
+    Reboots,
     /// Power losses, damage and hung disks, on FUSE filesystems that forget unsynced sectors
     Disks,
     /// Power losses after a second of ignored syncs. Such a run must fail
@@ -96,6 +98,7 @@ impl Step {
         };
         match mix {
             FaultMix::Processes => {}
+            FaultMix::Reboots => unreachable!("mix={mix:?} has its own steps"),
             FaultMix::Restarts => {
                 let first_node = step.iter_targets(Role::Node).next();
                 step.faults.retain(|&(name, fault)| {

@@ -42,6 +42,13 @@ async fn reads_every_block_of_full_cluster_without_controllers_and_any_node() {
 }
 
 #[tokio::test]
+async fn needs_no_operator_after_reboots_and_restore_in_three_racks() {
+    let options = "--faults reboots --duration 1s --nodes 6 --racks 3 --quota 32MiB";
+
+    assert_events(run_harness(options).await, &["fault_restore", "full_reads_during_faults"]);
+}
+
+#[tokio::test]
 async fn refuses_no_write_of_churn_without_controllers() {
     let report = run_harness("--churn controllers --duration 15s --nodes 4 --quota 64MiB").await;
 
