@@ -1,5 +1,6 @@
 //! What a pool at its quota refuses, and what it still permits.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_client::admin::AdminError;
@@ -16,6 +17,8 @@ use crate::support::{
 
 /// Covers a heartbeat, the leader's tick and a poll.
 const ENFORCEMENT_DELAY: Duration = Duration::from_secs(3);
+const REBALANCE_DURATION: Duration = Duration::from_mins(2);
+const POOL_BYTES: u64 = 5 * STRIPE;
 
 async fn change_pool(cluster: &Cluster, command: PoolCommand) {
     cluster.administer(AdminCommand::Pool { name: "pool".into(), command }).await.unwrap();
@@ -90,40 +93,43 @@ fn keeps_pool_full_while_node_is_down_and_leader_changes() {
     });
 }
 
-/// Most groups are empty, so no node's size is in proportion to its number of groups.
-fn check_usage_during_restarts(unpooled_stripe_count: u64, is_restart_delayed: bool) {
-    let options = ClusterOptions {
-        group_count: 64,
-        // Beside other data, the usage is inexact while a heartbeat reports a group that is moving.
-        configure_node: |config, _| config.membership.rebalance_delay = Duration::from_secs(3600),
-        ..create_options(&[400; 6])
-    };
+/// Runs `scenario` once the pool is full. Most groups are empty, so no node's size is in proportion to
+/// its number of groups.
+fn run_with_full_pool(unpooled_stripe_count: u64, scenario: impl AsyncFnOnce(&Rc<Cluster>)) {
+    let options = ClusterOptions { group_count: 64, ..create_options(&[400; 6]) };
     run_scenario(options, create_config("first"), async |cluster, client, volume| {
         create_volume(cluster, "unpooled", false).await;
         let unpooled = client.open_volume("unpooled").await.unwrap();
         for index in 0..unpooled_stripe_count {
             write_data(&unpooled, index * STRIPE, STRIPE, 2).await;
         }
-        let used_bytes = 5 * STRIPE;
-        write_data(&volume, 0, used_bytes, 1).await;
-        move_to_new_pool(cluster, "disk", used_bytes).await;
-        let check_usage = async || {
-            for _ in 0..40 {
-                sleep(Duration::from_millis(250)).await;
-                let exceeded_bytes = cluster.borrow_state().pools()["pool"].exceeded_bytes;
-                assert_eq!(exceeded_bytes, Some(used_bytes), "the pool's usage has changed");
-            }
-        };
+        write_data(&volume, 0, POOL_BYTES, 1).await;
+        move_to_new_pool(cluster, "disk", POOL_BYTES).await;
+        scenario(cluster).await;
+    });
+}
 
+async fn check_usage(cluster: &Cluster) {
+    for _ in 0..40 {
+        sleep(Duration::from_millis(250)).await;
+        let exceeded_bytes = cluster.borrow_state().pools()["pool"].exceeded_bytes;
+        assert_eq!(exceeded_bytes, Some(POOL_BYTES), "the pool's usage has changed");
+    }
+}
+
+fn check_usage_during_restarts(unpooled_stripe_count: u64, is_restart_delayed: bool) {
+    run_with_full_pool(unpooled_stripe_count, async |cluster| {
+        // The estimate is inexact during the moves that the writes cause. Those of a restart count.
+        sleep(REBALANCE_DURATION).await;
         for name in cluster.list_node_names() {
             cluster.kill_process(&name);
             if is_restart_delayed {
-                check_usage().await;
+                check_usage(cluster).await;
             }
             cluster.start_process(&name);
-            check_usage().await;
+            check_usage(cluster).await;
             cluster.controller_log().rotate_leader();
-            check_usage().await;
+            check_usage(cluster).await;
         }
     });
 }
