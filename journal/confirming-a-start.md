@@ -50,7 +50,21 @@ The rules were model-checked for one key of one group with fixed members. Buildi
 
 With three hosts, a reboot while another host is down needs `node confirm`. So does a power loss that also damages one disk, because the lost incarnation never replies.
 
-The witnesses' lists change only while the node runs. If a machine fails within about 2 s of such a change, and a partner is down at its next boot, it also waits.
+The witnesses' lists change only while the node runs. If hosts stop one after another under a running leader, the last two get empty lists, and need all partners at their next boot.
+
+## What an independent model-run test changed
+
+`qblock-faults local --faults reboots` found two needless waits in its first four runs.
+
+| Find | Cause | Rule |
+| --- | --- | --- |
+| A node dies, and 5.5 s later all lose power. Reads get `EIO` until `node confirm` | The dead witness's replacement made the other two stop counting until their next report. This was documented as unavoidable | Reports under the last entry with the previous list still count |
+| Six nodes in three racks, one rack down, no controllers. Writes get `EIO` | With three racks, the third witness shared a rack with anyone, and a replacement was never undone. One rack then had two of a node's witnesses | The third is in the node's own rack, whose failure stops the node too. Lists return to that, one witness at a time |
+
+The first rule is safe for any change. Of two witnesses that count, either one has a report under the new list, whose position covers every earlier vote, or both are in both lists, and so meet every certificate of either.
+Keeping the old revision instead is wrong: a witness that was replaced and listed again would count with its old report.
+
+A machine still waits if it fails within about 2 s of getting its first or two new witnesses, or of a replacement that directly follows another change of its entry. That is not unavoidable: the leader could await the node's word before each change, and the first list could apply only after it.
 
 ## Seed 340058282
 

@@ -53,9 +53,26 @@ pub(crate) fn plan_witness_lists(
         for witness in listed().filter(|witness| is_up(witness)) {
             chosen.extend(is_on_new_host(&chosen, witness).then_some(witness));
         }
+        // A witness that is draining or shares a rack gives way once that has a remedy. Each list changes
+        // by one witness at a time, so that the other two keep counting.
+        if chosen.len() == MAX_WITNESS_COUNT {
+            let is_replaceable = |&index: &usize| {
+                let mut others = chosen.clone();
+                let witness = others.remove(index);
+                let is_suitable = |it: &NodeEntry| {
+                    it.mode == NodeMode::Active && !is_in_used_rack(node, &others, it)
+                };
+                !is_suitable(witness)
+                    && candidates.iter().any(|it| is_suitable(it) && is_on_new_host(&others, it))
+            };
+            if let Some(index) = (0..MAX_WITNESS_COUNT).find(is_replaceable) {
+                chosen.remove(index);
+            }
+        }
         while chosen.len() < MAX_WITNESS_COUNT {
             let get_rank = |other: &&NodeEntry| {
                 (
+                    is_in_used_rack(node, &chosen, other),
                     chosen.iter().chain([&node]).any(|it| it.rack == other.rack),
                     partner_pairs.contains(&order_pair(node.node_id, other.node_id)),
                     use_counts.get(&other.node_id).copied().unwrap_or(0),
@@ -81,6 +98,11 @@ pub(crate) fn plan_witness_lists(
         }
     }
     changes
+}
+
+/// Returns whether the failure of one rack would stop `other` and one of `witnesses`, but not `node`.
+fn is_in_used_rack(node: &NodeEntry, witnesses: &[&NodeEntry], other: &NodeEntry) -> bool {
+    other.rack != node.rack && witnesses.iter().any(|witness| witness.rack == other.rack)
 }
 
 fn is_up(node: &NodeEntry) -> bool {
@@ -153,6 +175,43 @@ mod tests {
                 nodes.iter().filter(|it| it.witness_ids.contains(&node.node_id)).count();
             assert!(racks.len() == 4 && use_count <= 4, "node={node:?} use_count={use_count}");
         }
+    }
+
+    #[test]
+    fn keeps_two_witnesses_outside_each_other_rack_of_three_also_after_outage() {
+        for node_count in [6, 60] {
+            let mut nodes = create_nodes(node_count, 1);
+            nodes.iter_mut().for_each(|it| it.rack = format!("rack-{}", it.node_id.get() % 3));
+            for down_rack in [None, Some("rack-0"), None, Some("rack-1"), None] {
+                for node in &mut nodes {
+                    let is_down = down_rack == Some(&node.rack);
+                    node.liveness = if is_down { Liveness::Down } else { Liveness::Up };
+                }
+
+                (0..2).for_each(|_| _ = update_lists(&mut nodes, true));
+
+                for node in nodes.iter().filter(|_| down_rack.is_none()) {
+                    let racks = node.witness_ids.iter().map(|id| &nodes[id.get() as usize].rack);
+                    let mut racks = Vec::from_iter(racks.filter(|&rack| *rack != node.rack));
+                    racks.sort();
+                    assert!(racks.is_sorted_by(|a, b| a < b), "node={node:?} racks={racks:?}");
+                }
+                let state = create_state(&nodes, Revision::new(1));
+                assert_eq!(plan_witness_lists(&state, [].into_iter(), |_| true), []);
+            }
+        }
+    }
+
+    #[test]
+    fn replaces_draining_witnesses_one_at_a_time_while_active_nodes_remain() {
+        let mut nodes = create_nodes(8, 1);
+        assert_eq!(update_lists(&mut nodes, true), [3, 5, 6]);
+        nodes[2..].iter_mut().for_each(|node| node.mode = NodeMode::Draining);
+        nodes[7].mode = NodeMode::Active;
+
+        let lists = [(); 3].map(|()| update_lists(&mut nodes, true));
+
+        assert_eq!(lists, [[5, 6, 7], [1, 6, 7], [1, 6, 7]]);
     }
 
     #[test]

@@ -108,7 +108,7 @@ fn have_witnesses_replied(replica: &Replica, member: Member) -> bool {
     let has_replied = |node_id| {
         let witness = state.get_node(node_id).map(|witness| witness.to_member());
         witness.and_then(|witness| identity.get_stored_position(witness)).is_some_and(|stored| {
-            stored.witness_revision == Some(entry.witness_revision)
+            entry.is_witness_counted(stored.witness_revision)
                 || !guard!("R9.new-witness-does-not-count")
         })
     };

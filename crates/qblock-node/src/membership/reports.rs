@@ -108,7 +108,7 @@ fn get_witness_revision(replica: &Replica, holder_id: NodeId) -> Option<Revision
     let entry = state.get_node(identity.get_member()?.node_id)?;
     let is_confirmed = identity.is_confirmed() && identity.get_checked_member().is_some();
     let may_enable = is_confirmed || !guard!("R9.only-confirmed-node-enables-witness");
-    (may_enable && entry.witness_ids.contains(&holder_id)).then_some(entry.witness_revision)
+    (may_enable && entry.witness_ids.contains(&holder_id)).then_some(entry.revision)
 }
 
 /// Returns the member that has compared this boot and synced the log's present end. This node has

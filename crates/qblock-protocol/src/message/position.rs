@@ -98,7 +98,7 @@ pub struct ReportPosition {
     pub witness: Witness,
     /// The sender's latest starts, oldest first, each with the end of the log that it recovered.
     pub boots: Vec<LogPosition>,
-    /// The sender's `NodeEntry::witness_revision` if it is confirmed and the receiver is in that list.
+    /// The revision of the sender's entry, if it is confirmed and that entry lists the receiver.
     pub witness_revision: Option<Revision>,
 }
 

@@ -48,7 +48,8 @@ pub struct NodeEntry {
     pub configured_quota_bytes: Option<u64>,
     /// The nodes that store this node's log position, besides its partners (R9).
     pub witness_ids: WitnessIds,
-    /// Revision at which the controllers last set `witness_ids`.
+    /// Revision of the last entry with the previous `witness_ids`. For the first list since a rebuild,
+    /// it is the revision that set that list.
     pub witness_revision: Revision,
 }
 
@@ -68,6 +69,12 @@ impl NodeEntry {
     /// can have found an earlier list than the one under which the node has voted.
     pub fn has_current_witnesses(&self, revision: Revision) -> bool {
         self.witness_revision.count_rebuilds() == revision.count_rebuilds()
+    }
+
+    /// Returns whether a listed witness counts for the confirmation of a start, if the node last reported
+    /// to it under the entry with `reported_revision`.
+    pub fn is_witness_counted(&self, reported_revision: Option<Revision>) -> bool {
+        reported_revision.is_some_and(|it| (self.witness_revision..=self.revision).contains(&it))
     }
 
     pub fn to_member(&self) -> Member {

@@ -92,7 +92,7 @@ impl Cluster {
                 let witness = witness.and_then(|witness| self.get_node(&witness.name));
                 witness
                     .and_then(|witness| witness.get_stored_position(entry.node_id))
-                    .is_some_and(|stored| stored.witness_revision == Some(entry.witness_revision))
+                    .is_some_and(|stored| entry.is_witness_counted(stored.witness_revision))
             })
     }
 }

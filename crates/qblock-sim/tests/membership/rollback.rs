@@ -328,6 +328,71 @@ fn votes_after_power_loss_with_dead_member_and_no_operator() {
 }
 
 #[test]
+fn votes_after_power_loss_directly_after_replacement_of_dead_witness() {
+    Cluster::run(create_options(5), async |cluster| {
+        let Members { subject, holder, third, value, .. } = write_first_value(&cluster).await;
+        let is_witness = |name: &String| list_witnesses(&cluster, &subject).contains(name);
+        let dead_name = [holder, third].into_iter().find(is_witness).unwrap();
+        drop_all_requests::<ReportPosition>(&cluster);
+        cluster.kill_process(&dead_name);
+        wait_until_true(|| !is_witness(&dead_name)).await;
+        cut_all_power(&cluster);
+
+        start_processes_except(&cluster, &[&dead_name]);
+
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+    });
+}
+
+/// The first witness has a report from before its replacement, but none of the write.
+#[test]
+fn waits_after_restore_while_witness_replies_that_was_listed_again() {
+    Cluster::run(create_options(5), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let subject = members.subject.as_str();
+        let is_witness = |name: &String| list_witnesses(&cluster, subject).contains(name);
+        let mut spare_names = cluster.list_node_names();
+        spare_names.retain(|name| !cluster.list_member_names(GROUP_ID).contains(name));
+        let [relisted, stopped] = spare_names.try_into().unwrap();
+        cluster.kill_process(&relisted);
+        wait_until_true(|| !is_witness(&relisted)).await;
+        sleep(REPORT_PERIOD).await;
+        let image = cluster.take_machine_image(subject);
+        let value = write_with_two_votes(&cluster, &members).await;
+        let informed_names = [subject, &members.holder, WRITER, READER];
+        cluster.network().add_partition(&[&relisted, &members.third], &informed_names);
+        [&relisted, &members.third].iter().for_each(|name| cluster.start_process(name));
+        cluster.kill_process(&stopped);
+        wait_until_true(|| is_witness(&relisted) && is_witness(&members.third)).await;
+        cut_all_power(&cluster);
+        cluster.restore_machine(subject, &image);
+
+        start_processes_except(&cluster, &[&members.holder, &stopped]);
+
+        assert_node_waits(&cluster, subject).await;
+        assert_value_survives(&cluster, &members, value).await;
+    });
+}
+
+#[test]
+fn writes_without_controllers_and_one_of_three_racks_after_outage_of_another() {
+    let options = ClusterOptions { rack_count: 3, ..create_options(6) };
+    Cluster::run(options, async |cluster| {
+        write_first_value(&cluster).await;
+        let [first_rack, second_rack] = [["node-0", "node-3"], ["node-1", "node-4"]];
+        replace_witnesses(&cluster, "node-2", first_rack).await;
+        start_processes_except(&cluster, &[]);
+        sleep(OBSERVATION_PERIOD).await;
+
+        kill_controllers(&cluster);
+        second_rack.iter().for_each(|name| cluster.kill_process(name));
+
+        let value = write_block(&cluster, 0).await;
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+    });
+}
+
+#[test]
 fn waits_after_restore_while_only_one_witness_replies() {
     Cluster::run(create_options(9), async |cluster| {
         let members = write_first_value(&cluster).await;

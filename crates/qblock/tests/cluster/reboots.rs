@@ -148,6 +148,26 @@ fn serves_after_reboot_of_seven_machines_with_one_dead_and_no_operator() {
     cluster.create_volume("new", "16MiB").write_all(0, &data);
 }
 
+fn wait_until_no_witness(cluster: &TestCluster, name: &str) {
+    let is_listed = |node: &Value| node["witnesses"].as_array().unwrap().contains(&json!(name));
+    wait_until(
+        || cluster.run_json("status"),
+        |status| !status["nodes"].as_array().unwrap().iter().any(is_listed),
+    );
+}
+
+#[test]
+fn serves_after_power_loss_directly_after_replacement_of_dead_witness() {
+    let (cluster, _volume) = start_cluster(5);
+    cluster.kill_process("node-0");
+    wait_until_no_witness(&cluster, "node-0");
+    cluster.reboot_all_machines();
+
+    start_processes_except(&cluster, &["node-0"]);
+
+    cluster.open_volume(0, "disk").assert_content(0, &generate_data(1, VOLUME_BYTES));
+}
+
 #[test]
 fn serves_after_restart_of_two_nodes_and_nothing_else() {
     let (cluster, _volume) = start_cluster(3);
