@@ -12,6 +12,7 @@ mod group_rebuild;
 mod layer_space;
 mod leader_link;
 mod loss_model;
+mod loss_schedule;
 mod losses;
 mod model;
 mod names;
