@@ -33,6 +33,10 @@ pub fn parse_quota(text: &str) -> Result<u64, String> {
     Ok(quota_bytes)
 }
 
+pub fn parse_count(text: &str) -> Result<u64, String> {
+    text.trim().parse().map_err(|_| "expected a whole number such as 5000".into())
+}
+
 pub fn format_size(size_bytes: u64) -> String {
     ByteSize(size_bytes).display().iec().to_string()
 }
@@ -119,7 +123,15 @@ pub fn parse_address(text: &str) -> Result<String, String> {
 mod tests {
     use std::time::Duration;
 
-    use super::{parse_address, parse_duration, parse_fraction, parse_label, parse_size};
+    use super::{
+        parse_address, parse_count, parse_duration, parse_fraction, parse_label, parse_size,
+    };
+
+    #[test]
+    fn parses_count_within_white_space() {
+        assert_eq!(parse_count(" 5000\r"), Ok(5000));
+        assert!(["", "-1", "5 000", "1.5"].iter().all(|text| parse_count(text).is_err()));
+    }
 
     #[test]
     fn parses_sizes_in_all_spellings() {

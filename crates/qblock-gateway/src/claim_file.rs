@@ -13,6 +13,7 @@
 
 use std::io;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{Buf, BufMut};
@@ -46,6 +47,7 @@ type WriteWaiter = oneshot::Sender<Result<(), String>>;
 pub struct ClaimFile {
     claims_by_worker: Arc<Mutex<Vec<Vec<StoredClaim>>>>,
     write_requests: mpsc::UnboundedSender<WriteWaiter>,
+    failure_count: Arc<AtomicU64>,
 }
 
 struct WorkerClaims {
@@ -115,8 +117,15 @@ impl ClaimFile {
         }
         let (write_requests, receiver) = mpsc::unbounded_channel();
         let claims_by_worker = Arc::new(Mutex::new(claims_by_worker));
-        spawn_local(write_slots(file, list.sequence, Arc::clone(&claims_by_worker), receiver));
-        Self { claims_by_worker, write_requests }
+        let failure_count = Arc::new(AtomicU64::new(file.is_err().into()));
+        let (claims, failures) = (Arc::clone(&claims_by_worker), Arc::clone(&failure_count));
+        spawn_local(write_slots(file, list.sequence, claims, failures, receiver));
+        Self { claims_by_worker, write_requests, failure_count }
+    }
+
+    /// Returns the number of failures since the file was last opened or written.
+    pub fn get_failure_count(&self) -> u64 {
+        self.failure_count.load(Ordering::Relaxed)
     }
 
     /// Returns the worker's store, and its claims from an earlier process.
@@ -153,6 +162,7 @@ async fn write_slots(
     file: io::Result<Rc<dyn File>>,
     mut sequence: u64,
     claims_by_worker: Arc<Mutex<Vec<Vec<StoredClaim>>>>,
+    failure_count: Arc<AtomicU64>,
     mut requests: mpsc::UnboundedReceiver<WriteWaiter>,
 ) {
     let mut waiters = Vec::new();
@@ -167,6 +177,10 @@ async fn write_slots(
         let result = write_slot.await.map_err(|error| error.to_string());
         // After a failure, the other slot is still the only valid one.
         sequence += u64::from(result.is_ok());
+        match result {
+            Ok(()) => failure_count.store(0, Ordering::Relaxed),
+            Err(_) => _ = failure_count.fetch_add(1, Ordering::Relaxed),
+        }
         waiters.drain(..).for_each(|waiter| drop(waiter.send(result.clone())));
     }
 }
@@ -240,6 +254,10 @@ mod tests {
             let [first, second] = [0, 1].map(|worker_index| file.create_store(worker_index).0);
             first.store_claims(vec![create_claim("a")]).await.unwrap();
             second.store_claims(vec![create_claim("b")]).await.unwrap();
+            second.store_claims(vec![create_claim(&"x".repeat(SLOT_BYTES))]).await.unwrap_err();
+            assert_eq!(file.get_failure_count(), 1);
+            second.store_claims(vec![create_claim("b")]).await.unwrap();
+            assert_eq!(file.get_failure_count(), 0);
             second.store_claims(vec![create_claim(&"x".repeat(SLOT_BYTES))]).await.unwrap_err();
         };
 

@@ -9,6 +9,8 @@ pub struct GatewayCounters {
     pub accepted_connection_count: u64,
     /// Includes the clients that TLS refused.
     pub failed_negotiation_count: u64,
+    /// Since the claim file was last opened or written.
+    pub claim_file_failure_count: u64,
     pub workers: Vec<WorkerCounters>,
 }
 
@@ -19,6 +21,7 @@ impl GatewayCounters {
         report.counters.extend([
             ("accepted_connections".into(), self.accepted_connection_count),
             ("failed_negotiations".into(), self.failed_negotiation_count),
+            (GatewayReport::CLAIM_FILE_FAILURES.into(), self.claim_file_failure_count),
         ]);
         for WorkerCounters { nbd, client } in &self.workers {
             report.open_connection_count += nbd.open_connection_count;

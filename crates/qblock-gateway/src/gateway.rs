@@ -125,6 +125,7 @@ impl Gateway {
         Ok(GatewayCounters {
             accepted_connection_count: self.accepted_connection_count.get(),
             failed_negotiation_count: self.failed_negotiation_count.get(),
+            claim_file_failure_count: self.claim_file.get_failure_count(),
             workers: try_join_all(replies).await?,
         })
     }

@@ -3,7 +3,7 @@
 
 use std::fs::{self, Permissions};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use qblock_nbd::{Address, Listener};
@@ -30,7 +30,7 @@ pub async fn bind_listener(address: &Address, has_tls: bool) -> Result<Listener,
 }
 
 async fn bind_unix_listener(path: &Path) -> io::Result<UnixListener> {
-    if is_stale_socket(path).await {
+    if is_stale_socket(path).await? {
         fs::remove_file(path)?;
     }
     let socket = UnixSocket::new_stream()?;
@@ -41,10 +41,20 @@ async fn bind_unix_listener(path: &Path) -> io::Result<UnixListener> {
 }
 
 /// Returns whether `path` is a socket whose process has exited.
-async fn is_stale_socket(path: &Path) -> bool {
-    fs::symlink_metadata(path).is_ok_and(|metadata| metadata.file_type().is_socket())
-        && (UnixStream::connect(path).await)
-            .is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+async fn is_stale_socket(path: &Path) -> io::Result<bool> {
+    let metadata = fs::symlink_metadata(path).ok().filter(|it| it.file_type().is_socket());
+    let Some(metadata) = metadata else { return Ok(false) };
+    match UnixStream::connect(path).await.map_err(|error| error.kind()) {
+        Err(kind @ io::ErrorKind::PermissionDenied) => {
+            let owner_id = metadata.uid();
+            let message = format!(
+                "this user may not use the socket that uid={owner_id} has created; delete it if its \
+                 gateway has stopped"
+            );
+            Err(io::Error::new(kind, message))
+        }
+        result => Ok(matches!(result, Err(io::ErrorKind::ConnectionRefused))),
+    }
 }
 
 #[cfg(test)]

@@ -194,6 +194,11 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
          `qblock credentials issue` for each",
         format_names(&status.expired_certificates),
     );
+    add_reason(
+        "gateways that cannot write their claim file, so that a volume which is opened by bare name \
+         without a leader can only be read; repair their directory and restart them",
+        format_names(&status.gateways_with_failed_claim_file),
+    );
     let failed_links = status.links.failed_targets.iter().flat_map(|((_, source), targets)| {
         targets.iter().map(move |(_, target)| format!("{source} to {target}"))
     });
@@ -217,7 +222,7 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
         format_node_names(held),
     );
     add_reason(
-        "nodes to which their partners cannot connect; check their advertised address, firewall, MTU and certificate",
+        "nodes to which their partners cannot connect; if they still run, check their advertised address, firewall, MTU and certificate",
         format_node_names(status.nodes.iter().filter(|node| node.is_unreachable)),
     );
     add_reason(

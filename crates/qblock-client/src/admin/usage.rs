@@ -8,7 +8,9 @@ use futures::future::{join, join3};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::control::VolumeTraffic;
 use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeActivity, VolumeUsage};
-use qblock_protocol::{ClusterState, LayerId, NodeId, VolumeEntry, VolumeId, compute_device_bytes};
+use qblock_protocol::{
+    ClusterState, LayerId, NodeId, STRIPE_BYTES, VolumeEntry, VolumeId, compute_device_bytes,
+};
 use qblock_quorum::CallError;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,6 +29,8 @@ pub struct UsageReport {
     pub unreachable_nodes: Vec<String>,
     /// Groups of which no member has answered. A volume's figures can then be far too low.
     pub unmeasured_group_count: u32,
+    /// False if no member of any group has answered. Only the volumes' names and sizes are known then.
+    pub is_measured: bool,
 }
 
 /// Sizes count each block once; the cluster stores three times as much.
@@ -118,7 +122,13 @@ impl Admin {
                 summarize_usage(&state, volume, &totals, coverage, retained_bytes, traffic)
             });
         let unmeasured_group_count = coverage.unmeasured_group_count;
-        Ok(UsageReport { volumes: volumes.collect(), unreachable_nodes, unmeasured_group_count })
+        let is_measured = unmeasured_group_count < state.group_count();
+        Ok(UsageReport {
+            volumes: volumes.collect(),
+            unreachable_nodes,
+            unmeasured_group_count,
+            is_measured,
+        })
     }
 
     /// Returns the request count and the time sums that the gateways report within `interval`.
@@ -222,6 +232,8 @@ fn summarize_usage(
         next_parent = source.parent;
     }
     let [growth_bytes, reads, read_bytes, writes, written_bytes] = get_totals(volume).rates;
+    // Repair and moves also add copies, but a write adds at most one stripe.
+    let growth_bytes = growth_bytes.min(writes * STRIPE_BYTES as f64);
     let compute_mean_seconds = |get_microseconds: fn(&VolumeTraffic) -> u64| {
         traffic.map(|sum| get_microseconds(sum) as f64 / 1e6 / sum.request_count as f64)
     };

@@ -117,6 +117,7 @@ impl Service {
             .add_replica_route(async |_, request: ProbeLink| request)
             .add_leader_route(Leader::handle_fetch_latest_state)
             .add_leader_route(Leader::handle_get_status)
+            .add_leader_route(Leader::handle_get_rate_window)
             .add_leader_route(Leader::handle_administer)
             .add_leader_route(Leader::handle_report_process)
             .add_leader_route(Leader::handle_list_processes)

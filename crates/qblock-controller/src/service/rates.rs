@@ -58,6 +58,12 @@ impl RateEstimator {
         self.samples.push_back((Instant::now(), self.totals));
     }
 
+    /// Returns the time that the samples cover, unless that is too short for a rate.
+    pub fn measure_window(&self) -> Option<Duration> {
+        let window = self.samples.front()?.0.elapsed();
+        (window >= MIN_AVERAGING_WINDOW).then_some(window)
+    }
+
     pub fn compute_rates(&self) -> SpaceRates {
         let mut samples = self.samples.iter();
         let recent = samples.find(|(time, _)| time.elapsed() <= REPAIR_STALL_TIMEOUT);

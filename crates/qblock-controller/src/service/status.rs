@@ -1,6 +1,8 @@
 //! Handlers that read the latest state.
 
-use qblock_protocol::message::control::{ClusterStatus, FetchLatestState, GetStatus, NodeStatus};
+use qblock_protocol::message::control::{
+    ClusterStatus, FetchLatestState, GetRateWindow, GetStatus, NodeStatus,
+};
 use qblock_protocol::{NodeMode, SignedUpdate};
 use qblock_rpc::ServerConnection;
 
@@ -17,6 +19,14 @@ impl Leader {
         self.wait_for_revision_check().await?;
         self.confirm_state().await?;
         Ok(self.replica.create_signed_update(request.known_revision).await)
+    }
+
+    pub async fn handle_get_rate_window(
+        &self,
+        _: &ServerConnection,
+        _: GetRateWindow,
+    ) -> HandlerResult<Option<u64>> {
+        Ok(self.nodes.borrow().rates.measure_window().map(|window| window.as_secs()))
     }
 
     pub async fn handle_get_status(

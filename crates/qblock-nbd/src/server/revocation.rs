@@ -13,6 +13,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 use x509_parser::error::X509Error;
 use x509_parser::num_bigint::BigUint;
+use x509_parser::x509::X509Version;
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 /// The issuer and serial number of each certificate that any list names.
@@ -57,6 +58,18 @@ impl RevokedCertificates {
     }
 }
 
+/// Explains the refusal of a certificate below version 3, for which rustls has only a debug string.
+pub fn check_certificate_version(certificate: &CertificateDer) -> Result<(), Error> {
+    match parse_x509_certificate(certificate) {
+        Ok((_, parsed)) if parsed.version() != X509Version::V3 => Err(Error::General(format!(
+            "the certificate of {:?} is not of X.509 version 3; issue it again with an extension, \
+             such as extendedKeyUsage",
+            parsed.subject().to_string()
+        ))),
+        _ => Ok(()),
+    }
+}
+
 /// Refuses a chain with a revoked certificate, and leaves all other checks to `chain_verifier`.
 #[derive(Debug)]
 pub struct RevocationVerifier {
@@ -71,6 +84,7 @@ impl ClientCertVerifier for RevocationVerifier {
         intermediates: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
+        check_certificate_version(end_entity)?;
         let verified = self.chain_verifier.verify_client_cert(end_entity, intermediates, now)?;
         for certificate in iter::once(end_entity).chain(intermediates) {
             if self.revoked.contains(certificate).map_err(|_| CertificateError::BadEncoding)? {
@@ -104,5 +118,32 @@ impl ClientCertVerifier for RevocationVerifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.chain_verifier.supported_verify_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::pki_types::pem::PemObject;
+
+    use super::{CertificateDer, check_certificate_version};
+
+    /// The output of `openssl x509 -req` without extensions, in OpenSSL 3.0.
+    const VERSION_1_PEM: &str = "\
+-----BEGIN CERTIFICATE-----
+MIHaMIGNAhRVPDZM2hfTgKp5RrqyuID4Q3uZSjAFBgMrZXAwEDEOMAwGA1UEAwwF
+Z3Vlc3QwHhcNMjcwMTEwMDI1OTE0WhcNMjcwMjA5MDI1OTE0WjAQMQ4wDAYDVQQD
+DAVndWVzdDAqMAUGAytlcAMhAJnnrqP+XrjBs8LSVeBbgV8zPrlzs1k/QZLppaQz
+/Gu8MAUGAytlcANBAHy7JetIQD0pBDP/pwEmdBS6dhojZEr4mu20US6OhJsFfwQy
+OdIMDpB3Q5tXjLlIyXvd4ezuESsgaqHXwFXHIgY=
+-----END CERTIFICATE-----
+";
+
+    #[test]
+    fn explains_refusal_of_version_1_certificate() {
+        let certificate = CertificateDer::from_pem_slice(VERSION_1_PEM.as_bytes()).unwrap();
+
+        let message = check_certificate_version(&certificate).unwrap_err().to_string();
+
+        assert!(message.contains(r#""CN=guest" is not of X.509 version 3"#), "message={message}");
     }
 }

@@ -14,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
-use super::revocation::{RevocationVerifier, RevokedCertificates};
+use super::revocation::{RevocationVerifier, RevokedCertificates, check_certificate_version};
 
 /// A connection before or after `OPT_STARTTLS`.
 pub type Stream<S> = Either<S, Box<TlsStream<S>>>;
@@ -58,11 +58,13 @@ pub fn load_tls_acceptor(directory: &Path) -> Result<TlsAcceptor, TlsError> {
     let key =
         load_file(directory, "server-key.pem", |path| Ok(PrivateKeyDer::from_pem_file(path)?))?;
     let mut config = load_file(directory, "server-cert.pem", |path| {
+        let chain = read_pem_objects(path)?;
+        check_certificate_version(&chain[0])?;
         // TLS 1.2 cannot update its keys, so rustls closes its connections after 2^24 records.
         Ok(ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(Arc::new(RevocationVerifier { chain_verifier, revoked }))
-            .with_single_cert(read_pem_objects(path)?, key)?)
+            .with_single_cert(chain, key)?)
     })?;
     // NBD clients do not resume sessions.
     config.send_tls13_tickets = 0;

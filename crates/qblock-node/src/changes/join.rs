@@ -10,7 +10,9 @@ use qblock_protocol::message::change::{ChangeId, ExtendChanges, Offer};
 use qblock_protocol::message::control::{BeginChanges, ChangeRefusal, ChangeRequest, ControlError};
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::message::session::Hello;
-use qblock_protocol::{BlockKey, FailureDomains, GroupEntry, GroupId, Member, NodeId, guard};
+use qblock_protocol::{
+    BlockKey, ClusterState, FailureDomains, GroupEntry, GroupId, Member, NodeId, guard,
+};
 use qblock_quorum::{CallError, ControllersUnavailable};
 use qblock_store::{DropError, Reservation, WriteError};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -76,6 +78,26 @@ pub(super) enum JoinError {
     Write(#[from] WriteError),
     #[error(transparent)]
     Drop(#[from] DropError),
+}
+
+impl JoinError {
+    /// Names a member as `status` does.
+    pub fn format_for_operator(&self, state: &ClusterState) -> String {
+        let text = self.to_string();
+        match *self {
+            Self::MemberUnavailable(node_id)
+            | Self::MemberSlow(node_id)
+            | Self::Refused(ChangeRefusal::MemberUnhealthy(node_id)) => {
+                match state.get_node(node_id) {
+                    Some(node) => {
+                        text.replace(&format!("node_id={node_id}"), &format!("{:?}", node.name))
+                    }
+                    None => text,
+                }
+            }
+            _ => text,
+        }
+    }
 }
 
 pub(super) struct Join<'a> {

@@ -230,7 +230,7 @@ impl Changes {
                 JoinError::NotAdmitted
                 | JoinError::Write(WriteError::OutOfSpace { .. } | WriteError::TableFull { .. }),
             ) => OfferStatus::NoFreeSpace,
-            Err(error) => OfferStatus::Failed(error.to_string()),
+            Err(error) => OfferStatus::Failed(error.format_for_operator(&replica.cluster.state())),
         });
         self.joins.borrow_mut().retain(|other| !Rc::ptr_eq(other, &handle));
         replica.groups.borrow_mut().remove_join(offer);

@@ -92,3 +92,45 @@ fn reports_success_only_if_some_group_has_stored_change() {
         assert!(matches!(result, Err(AdminError::ChangeNotStored { .. })), "result={result:?}");
     });
 }
+
+#[test]
+fn reports_rates_as_unknown_directly_after_election() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, _| {
+        let admin = cluster.connect_admin();
+        sleep(TIMEOUT / 6).await;
+        assert!(admin.fetch_status().await.unwrap().rate_window_seconds >= Some(10));
+
+        cluster.controller_log().rotate_leader();
+
+        assert_eq!(admin.fetch_leader_status().await.unwrap().rate_window_seconds, None);
+        sleep(TIMEOUT / 6).await;
+        assert!(admin.fetch_status().await.unwrap().rate_window_seconds.is_some());
+    });
+}
+
+#[test]
+fn reports_no_growth_during_repair_of_idle_volume_and_no_usage_without_nodes() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
+        let admin = cluster.connect_admin();
+        cluster.kill_process("node-2");
+        write_data(&volume, 0, 200 * BLOCK, 1).await;
+        sleep(TIMEOUT / 6).await;
+        cluster.start_process("node-2");
+        let count_slots =
+            || cluster.get_node("node-2").map(|node| node.store().get_usage().required_slots);
+        while count_slots().is_none_or(|count| count == 0) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let start_count = count_slots();
+
+        let report = admin.measure_usage(None, TIMEOUT / 6).await.unwrap();
+
+        assert!(report.is_measured && report.unreachable_nodes.is_empty());
+        assert!(count_slots() > start_count.map(|count| count + 50), "start_count={start_count:?}");
+        assert_eq!(report.volumes[0].growth_bytes_per_second, 0.0);
+
+        cluster.list_node_names().iter().for_each(|name| cluster.kill_process(name));
+
+        assert!(!admin.measure_usage(None, TIMEOUT / 60).await.unwrap().is_measured);
+    });
+}

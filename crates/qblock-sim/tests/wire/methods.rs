@@ -61,7 +61,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     session: CloseLostAnnouncements;
     block: ReleaseExpiredSlots, PollDiscardQueue;
     lag: ReportLag;
-    control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
+    control: FetchLatestState, ListControllers, GetStatus, GetRateWindow, Administer, ReportProcess, ListProcesses,
         ListPools, ProbeControllerDisk,
         RegisterNode, Heartbeat;
     session: StoreFence;

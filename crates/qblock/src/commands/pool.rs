@@ -64,7 +64,11 @@ fn format_pools(pools: &[PoolStatus]) -> String {
             pool.volume_count.to_string(),
             pool.used_bytes.map_or("unknown".into(), format_size),
             pool.quota_bytes.map_or("-".into(), format_size),
-            if pool.is_full { "full" } else { "ok" }.into(),
+            match pool.used_bytes {
+                _ if pool.is_full => "full".into(),
+                Some(_) => "ok".into(),
+                None => "unknown".into(),
+            },
         ]
     });
     format_table(["NAME", "VOLUMES", "USED", "QUOTA", "STATE"], rows)

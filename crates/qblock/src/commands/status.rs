@@ -40,13 +40,18 @@ fn format_summary(status: &Status) -> String {
     fields.extend((!has_leader).then(|| ("Holds, pools", "unknown".into())));
     let controllers = match status.controllers.iter().find(|controller| controller.is_leader) {
         Some(leader) => format!("{}, led by {}", status.controllers.len(), leader.name),
+        None if status.is_leader_refusing => "the leader is not ready".into(),
         None => "no leader".into(),
     };
     let Capacity { stored_bytes, free_bytes, usable_bytes } = status.capacity;
     let [stored, free, usable] = [stored_bytes, free_bytes, usable_bytes]
         .map(|size_bytes| size_bytes.map_or("unknown".into(), format_size));
     let space = format!("{free} free, {stored} stored, {usable} usable, each with three copies");
-    let gateways = if has_leader { status.gateways.len().to_string() } else { "unknown".into() };
+    let gateways = match (status.gateways.len(), status.unreported_gateways.len()) {
+        _ if !has_leader => "unknown".into(),
+        (running_count, 0) => running_count.to_string(),
+        (running_count, unknown_count) => format!("{running_count}, and {unknown_count} unknown"),
+    };
     let headroom = match (status.can_absorb_host_loss, status.can_absorb_rack_loss) {
         _ if status.availability.missing_member_count > 0 => {
             "none until every group has three members"
@@ -72,7 +77,7 @@ fn format_repair(status: &Status) -> Option<String> {
     let rate = format_size(status.rates.repair_bytes_per_second as u64);
     let progress = match status.forecast.seconds_until_repaired {
         Some(seconds) => format!("restoring {rate}/s, done in {}", format_estimate(seconds)),
-        None if status.controller_error.is_some() => "progress unknown".into(),
+        None if status.rate_window_seconds.is_none() => "progress unknown".into(),
         None => "stalled, none restored in the last 10 s".into(),
     };
     (remaining_bytes > 0)
@@ -82,14 +87,14 @@ fn format_repair(status: &Status) -> Option<String> {
 fn format_growth(status: &Status) -> String {
     let growth_rate = status.rates.growth_bytes_per_second / REPLICA_COUNT as f64;
     let rate = format_size(growth_rate as u64);
+    let Some(window_seconds) = status.rate_window_seconds else { return "unknown".into() };
     match status.forecast.seconds_until_full {
         Some(seconds) => format!(
             "{rate}/s, averaged over up to a minute; full in {} at this rate",
             format_estimate(seconds)
         ),
-        None if status.controller_error.is_some() => "unknown".into(),
         None if growth_rate > 0.0 => format!("{rate}/s"),
-        None => "none in the last minute".into(),
+        None => format!("none in the last {window_seconds} s"),
     }
 }
 

@@ -53,7 +53,7 @@ fn format_report(report: &UsageReport) -> String {
     };
     let rows = report.volumes.iter().map(|volume| {
         let growth = volume.growth_bytes_per_second;
-        [
+        let mut row = [
             volume.name.clone(),
             format_size(volume.size_bytes),
             format_size(volume.exclusive_bytes),
@@ -70,7 +70,11 @@ fn format_report(report: &UsageReport) -> String {
             format!("{}/s", format_size(volume.written_bytes_per_second as u64)),
             format_time(volume.latency_seconds),
             format_time(volume.queued_seconds),
-        ]
+        ];
+        if !report.is_measured {
+            row[2..].fill("unknown".into());
+        }
+        row
     });
     let table = format_table(header, rows);
     match report.unreachable_nodes.as_slice() {

@@ -22,7 +22,7 @@ use crate::image::{
     ExportOptions, ImportOptions, create_progress_bar, export_volume, import_volume,
 };
 use crate::output::{format_fields, format_list, format_table};
-use crate::units::{format_size, parse_name, parse_size};
+use crate::units::{format_size, parse_count, parse_name, parse_size};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -82,7 +82,7 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         name: String,
         /// Requests per second; 0 removes the limit
-        #[arg(long, value_name = "COUNT", group = "values")]
+        #[arg(long, value_name = "COUNT", value_parser = parse_count, group = "values")]
         max_iops: Option<u64>,
         /// Bytes read and written per second, such as 100MiB; 0 removes the limit
         #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth, group = "values")]

@@ -12,7 +12,9 @@ const LISTED_VOLUME_COUNT: usize = 10;
 pub(super) fn render_dashboard_data(samples: &Samples) -> String {
     let Observation { time, status, settings, pool_names, .. } = match &samples.latest {
         Ok(observation) => observation,
-        Err(error) => return json!({ "error": error }).to_string(),
+        Err(error) => {
+            return json!({ "error": error, "is_starting": !samples.has_observed }).to_string();
+        }
     };
     let mut status = status.clone();
     status.nodes.iter_mut().for_each(|node| node.counters.clear());
@@ -38,6 +40,7 @@ pub(super) fn render_dashboard_data(samples: &Samples) -> String {
         "volumes": volumes,
         "unreachable_node_count": usage.map(|usage| usage.unreachable_nodes.len()),
         "unmeasured_group_count": usage.map(|usage| usage.unmeasured_group_count),
+        "is_usage_measured": usage.map(|usage| usage.is_measured),
         "pool_names": pool_names,
     });
     data.to_string()

@@ -1,6 +1,7 @@
 //! Samples the whole cluster from one process, for the dashboard and for Prometheus.
 
 mod dashboard;
+mod growth;
 mod history;
 mod http;
 mod metrics;
@@ -17,6 +18,7 @@ use qblock_protocol::message::control::{GatewayReport, ProcessStatus};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use self::growth::GrowthAverage;
 use self::history::HistoryPoint;
 pub use self::http::HttpServer;
 
@@ -36,6 +38,9 @@ pub struct Monitor {
 struct Samples {
     /// The error says why neither a controller nor a node answered.
     latest: Result<Observation, String>,
+    /// False until the first attempt has ended.
+    has_observed: bool,
+    growth: GrowthAverage,
     history: VecDeque<HistoryPoint>,
     /// `None` until a sample has succeeded.
     usage: Option<UsageReport>,
@@ -64,6 +69,8 @@ impl Monitor {
         let latest = Err("waiting for the cluster's first reply".into());
         let samples = Samples {
             latest,
+            has_observed: false,
+            growth: GrowthAverage::default(),
             history: VecDeque::new(),
             usage: None,
             usage_expiry_time: Instant::now(),
@@ -92,7 +99,7 @@ impl Monitor {
             let start_time = Instant::now();
             let report = self.admin.measure_usage(None, interval).await;
             let mut samples = self.samples.borrow_mut();
-            samples.usage = report.ok();
+            samples.usage = report.ok().map(|report| samples.growth.average_report(report));
             samples.usage_expiry_time =
                 Instant::now() + 2 * start_time.elapsed() + USAGE_AGE_MARGIN;
         }
@@ -133,6 +140,6 @@ impl Samples {
             }
             self.history.push_back(HistoryPoint::compute(earlier, later));
         }
-        self.latest = latest;
+        (self.latest, self.has_observed) = (latest, true);
     }
 }

@@ -65,6 +65,23 @@ fn keeps_keyboard_focus_and_selected_text_across_refresh() {
 
 #[test]
 #[ignore = "requires chromium, chromedriver and curl"]
+fn explains_missing_gateway_empty_filter_result_and_silent_nodes() {
+    let cluster = start_cluster_with_data();
+    let browser = Browser::open(get_monitor_address(&cluster));
+    browser.wait_for_text(&["gateways: 1 / 1", MARKUP_NAME]);
+
+    cluster.send_signal("gateway-0", Signal::TERM);
+    browser.evaluate("document.getElementById('filter').value = 'absent'");
+
+    browser.wait_for_text(&["no gateway is running", "No node, host or rack matches"]);
+
+    ["node-0", "node-1", "node-2"].into_iter().for_each(|name| cluster.kill_process(name));
+
+    browser.wait_for_text(&["Unknown, because no node answered", "compositing unknown"]);
+}
+
+#[test]
+#[ignore = "requires chromium, chromedriver and curl"]
 fn shows_unknown_values_as_unknown_and_old_data_as_old() {
     let cluster = start_cluster_with_data();
     let browser = Browser::open(get_monitor_address(&cluster));

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::symlink;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -280,4 +281,22 @@ fn serves_metrics_over_tls_only_to_client_with_certificate() {
 
     assert!(metrics.contains("qblock_cluster_reachable"), "{metrics}");
     cluster.run_script(&format!("! {fetch}"));
+}
+
+#[test]
+fn reports_gateway_that_cannot_write_its_claim_file() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let path = cluster.find_process("gateway-0").directory().join("claims");
+    cluster.kill_process("gateway-0");
+    fs::remove_file(&path).unwrap();
+    symlink("absent/claims", &path).unwrap();
+
+    cluster.start_process("gateway-0");
+
+    let status = wait_until(
+        || cluster.run_json("status"),
+        |status| status["gateways_with_failed_claim_file"] == json!(["gateway-0"]),
+    );
+    assert_eq!(status["health"], "degraded");
+    assert!(status["reasons"].to_string().contains("claim file"), "status={status}");
 }

@@ -10,11 +10,14 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
-    ControllerInfo, GetStatus, Hold, NodeReport, PoolStatus, ProcessStatus, SpaceRates, SpaceReport,
+    ControllerInfo, GatewayReport, GetRateWindow, GetStatus, Hold, NodeReport, PoolStatus,
+    ProcessStatus, SpaceRates, SpaceReport,
 };
 use qblock_protocol::message::inspect::{GetNodeReport, ProbeNode};
 use qblock_protocol::message::link::{GetLinkStatus, LinkStatus, PROBE_BYTES};
-use qblock_protocol::{BLOCK_BYTES, ClusterState, Liveness, Member, NodeEntry, NodeId, NodeMode};
+use qblock_protocol::{
+    BLOCK_BYTES, ClusterState, Liveness, Member, NodeEntry, NodeId, NodeMode, Role,
+};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -38,9 +41,11 @@ pub struct Status {
     pub group_count: u32,
     #[serde(flatten)]
     pub availability: Availability,
-    /// Zero if the controllers have no leader.
+    /// Unknown unless `rate_window_seconds` is set.
     #[serde(flatten)]
     pub rates: SpaceRates,
+    /// The time that `rates` cover. `None` without a leader or a running node, and after an election.
+    pub rate_window_seconds: Option<u64>,
     #[serde(flatten)]
     pub capacity: Capacity,
     #[serde(flatten)]
@@ -59,6 +64,8 @@ pub struct Status {
     pub gateways: Vec<String>,
     /// Gateways that have stopped reporting without a shutdown.
     pub down_gateways: Vec<String>,
+    /// Gateways that are not known to run or to be down, as after an election.
+    pub unreported_gateways: Vec<String>,
     pub holds: Vec<Hold>,
     pub pools: Vec<PoolStatus>,
     /// Racks in which most nodes are down.
@@ -68,13 +75,14 @@ pub struct Status {
     pub label_faults: Vec<String>,
     /// The running processes that can open no new connection, each with its role.
     pub expired_certificates: Vec<String>,
+    /// Gateways whose latest write of their claim file has failed (W5).
+    pub gateways_with_failed_claim_file: Vec<String>,
     /// The links from controllers and gateways that have been failing for 10 s.
     #[serde(skip)]
     pub links: LinkStatus,
     /// Why the controllers did not answer.
     pub controller_error: Option<String>,
     /// Whether `controller_error` is the refusal of a running leader.
-    #[serde(skip)]
     pub is_leader_refusing: bool,
     /// Whether this process has cached a state that the leader has abandoned, as after a restore.
     #[serde(skip)]
@@ -235,11 +243,24 @@ impl Admin {
             || self.cluster.state().is_other_history(reply.update.history_id);
         self.cluster.merge_state(reply.update);
         reply.confirmation_error.map_or(Ok(()), Err)?;
-        let processes = self.fetch_processes().await?;
+        // A process that has yet to report has an empty report.
+        let (unreported, processes): (Vec<_>, Vec<_>) = (self.fetch_expected_processes().await?)
+            .into_iter()
+            .partition(|process| process.report.version.is_empty());
+        let running = processes.iter().filter(|process| process.is_running);
+        let unreported_gateways = (unreported.iter().chain(running))
+            .filter(|process| process.role == Role::Gateway)
+            .map(|process| process.name.clone())
+            .filter(|name| !reply.gateway_names.contains(name))
+            .filter(|name| !reply.down_gateway_names.contains(name))
+            .collect();
         let label_faults = list_label_faults(&self.cluster.state(), &processes);
         let status = Status {
             is_cache_abandoned,
             label_faults,
+            unreported_gateways,
+            gateways_with_failed_claim_file: list_gateways_with_failed_claim_file(&processes),
+            rate_window_seconds: self.query_leader(&GetRateWindow).await?,
             expired_certificates: list_expired_certificates(&processes),
             controllers: reply.controllers.controllers,
             gateways: reply.gateway_names,
@@ -345,6 +366,7 @@ impl Status {
             })
         });
         self.capacity = Capacity::compute(&self, state);
+        self.rate_window_seconds.take_if(|_| self.capacity.stored_bytes.is_none());
         self.forecast = Forecast::compute(&self);
         assess_health(&mut self, state);
         self
@@ -359,6 +381,15 @@ fn list_expired_certificates(processes: &[ProcessStatus]) -> Vec<String> {
     };
     let expired = processes.iter().filter(has_expired);
     expired.map(|process| format!("{} {}", process.role, process.name)).collect()
+}
+
+fn list_gateways_with_failed_claim_file(processes: &[ProcessStatus]) -> Vec<String> {
+    let has_failed = |process: &&ProcessStatus| {
+        let counters = process.report.gateway.as_ref().map(|report| &report.counters);
+        let failure_count = counters.and_then(|it| it.get(GatewayReport::CLAIM_FILE_FAILURES));
+        process.is_running && failure_count.is_some_and(|&count| count > 0)
+    };
+    processes.iter().filter(has_failed).map(|process| process.name.clone()).collect()
 }
 
 fn count_memberships(state: &ClusterState) -> BTreeMap<NodeId, Memberships> {

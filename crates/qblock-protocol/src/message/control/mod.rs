@@ -46,8 +46,8 @@ pub use self::process::{
 };
 pub use self::recovery::{BeginRebuild, PrepareRebuild, RemoveController, RestoreState};
 pub use self::status::{
-    ClusterStatus, ControllerInfo, ControllerList, GetStatus, Hold, ListControllers, NodeStatus,
-    ProbeControllerDisk, SpaceRates,
+    ClusterStatus, ControllerInfo, ControllerList, GetRateWindow, GetStatus, Hold, ListControllers,
+    NodeStatus, ProbeControllerDisk, SpaceRates,
 };
 use super::session::LeaderReply;
 use crate::{Revision, SignedUpdate, StateUpdate, define_methods};
@@ -61,6 +61,7 @@ define_methods! {
     105: ListProcesses => ControlReply<Vec<ProcessStatus>>, [Admin, Monitor];
     106: ListPools => ControlReply<Vec<PoolStatus>>, [Admin, Monitor];
     107: ProbeControllerDisk => bool, [Admin];
+    108: GetRateWindow => ControlReply<Option<u64>>, [Admin, Monitor];
 
     110: RegisterNode => ControlReply<RegisterNodeReply>, [Node];
     111: Heartbeat => ControlReply<HeartbeatReply>, [Node];

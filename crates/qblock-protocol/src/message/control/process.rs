@@ -36,6 +36,11 @@ pub struct GatewayReport {
     pub volumes: BTreeMap<String, VolumeTraffic>,
 }
 
+impl GatewayReport {
+    /// The counter of the failures since the claim file was last opened or written.
+    pub const CLAIM_FILE_FAILURES: &str = "claim_file_failures";
+}
+
 /// Totals of one volume's successful requests. They restart when the gateway reopens the volume.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeTraffic {

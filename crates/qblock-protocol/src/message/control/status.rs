@@ -32,6 +32,10 @@ pub struct ClusterStatus {
     pub controllers: ControllerList,
 }
 
+/// Asks for the seconds that the leader's [`SpaceRates`] cover. `None` if they are not known yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRateWindow;
+
 /// Averages over the last minute, or since this leader's election. They count every copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SpaceRates {

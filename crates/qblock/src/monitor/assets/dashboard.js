@@ -126,15 +126,21 @@ function describeRepair(status) {
   if (status.stored_bytes === null) return ["Unknown", "no node reports"];
   if (repair_remaining_bytes + missing_member_count === 0) return ["None", "nothing to repair"];
   const size = `About ${formatBytes(repair_remaining_bytes)}`;
-  if (status.controller_error) return [size, "progress unknown"];
+  if (status.rate_window_seconds === null) return [size, "progress unknown"];
   if (seconds_until_repaired === null) return [size, "stalled, no repair in the last 10 s"];
   return [size, `restored in ${formatDuration(seconds_until_repaired)}`];
 }
 
-function describeGrowth({ health, seconds_until_full, growth_bytes_per_second, controller_error }) {
+function describeLeaderFault({ is_leader_refusing }) {
+  return is_leader_refusing ? "leader not ready" : "no leader";
+}
+
+function describeGrowth(status) {
+  const { health, seconds_until_full, growth_bytes_per_second, rate_window_seconds } = status;
   if (health === "full") return ["Full", "new blocks are refused"];
-  if (controller_error) return ["Unknown", "the controllers have no leader"];
-  if (growth_bytes_per_second === 0) return ["No growth", "in the last minute"];
+  if (status.controller_error) return ["Unknown", `controllers: ${describeLeaderFault(status)}`];
+  if (rate_window_seconds === null) return ["Unknown", "not measured yet"];
+  if (growth_bytes_per_second === 0) return ["No growth", `in the last ${formatDuration(rate_window_seconds)}`];
   const time = seconds_until_full === null ? "Unknown" : formatDuration(seconds_until_full);
   return [time, `at ${formatByteRate(growth_bytes_per_second / COPY_COUNT)}, averaged over up to a minute`];
 }
@@ -147,14 +153,16 @@ function describeHeadroom(status) {
 }
 
 function renderTiles({ status }) {
-  const { nodes, controllers, gateways, down_gateways, controller_error } = status;
+  const { nodes, controllers, gateways, down_gateways, unreported_gateways, controller_error } = status;
   const formatShare = (count, total) => `${formatNumber(count)} / ${formatNumber(total)}`;
   const reachableCount = controllers.filter((controller) => controller.is_reachable).length;
+  const unknownCount = unreported_gateways.length;
   const [controllerShare, gatewayShare] = controller_error
-    ? ["no leader", "unknown"]
+    ? [describeLeaderFault(status), "unknown"]
     : [
         formatShare(reachableCount, controllers.length),
-        formatShare(gateways.length, gateways.length + down_gateways.length),
+        formatShare(gateways.length, gateways.length + down_gateways.length + unknownCount) +
+          (unknownCount > 0 ? `, ${formatNumber(unknownCount)} unknown` : ""),
       ];
   const nodeShare = formatShare(nodes.filter(isRunning).length, nodes.length);
   const tiles = [
@@ -242,14 +250,20 @@ function renderNodes({ status, settings }) {
   const header = ["Node", "Host", "Rack", "State", "Copies", "Fill", ...sizeLabels, "Quota"];
   renderTable("nodes", header, nodes.slice(0, limit).map(createRow));
   const note = `${limit} of ${formatNumber(nodes.length)}: those that are not up, then the fullest.`;
-  setChildren("node-note", isTruncated ? note : "");
+  const emptyNote = query && nodes.length === 0 ? "No node, host or rack matches the filter." : "";
+  setChildren("node-note", isTruncated ? note : emptyNote);
 }
 
 function renderPools({ status, pool_names }) {
   const unknownRows = pool_names.map((name) => [name, ...Array(4).fill("unknown")]);
+  const createState = ({ is_full, used_bytes }) => {
+    if (!is_full && used_bytes === null) return "unknown";
+    const state = is_full ? "full" : "ok";
+    return createElement("span", { class: `state ${state}` }, state);
+  };
   const knownRows = status.pools.map((pool) => [
     pool.name,
-    createElement("span", { class: `state ${pool.is_full ? "full" : "ok"}` }, pool.is_full ? "full" : "ok"),
+    createState(pool),
     formatBytes(pool.used_bytes),
     pool.quota_bytes === null ? "none" : formatBytes(pool.quota_bytes),
     formatNumber(pool.volume_count),
@@ -259,8 +273,9 @@ function renderPools({ status, pool_names }) {
   renderTable("pools", ["Pool", "State", "Stored", "Quota", "Volumes"], rows);
 }
 
-function describeVolumeTable({ volumes, status, unreachable_node_count, unmeasured_group_count }) {
+function describeVolumeTable({ volumes, status, unreachable_node_count, unmeasured_group_count, is_usage_measured }) {
   if (unreachable_node_count === null) return "Not measured yet.";
+  if (!is_usage_measured) return "Unknown, because no node answered.";
   const count = `${volumes.length} of ${formatNumber(status.volume_count)} volumes`;
   const effect = unmeasured_group_count > 0 ? "too low" : "estimates";
   const omission = ` The figures are ${effect}, because ${unreachable_node_count} of the nodes did not answer.`;
@@ -268,7 +283,7 @@ function describeVolumeTable({ volumes, status, unreachable_node_count, unmeasur
 }
 
 function renderVolumes(data) {
-  const rows = data.volumes.map((volume) => [
+  const rows = (data.is_usage_measured ? data.volumes : []).map((volume) => [
     volume.name,
     formatByteRate(volume.growth_bytes_per_second),
     formatBytes(volume.exclusive_bytes),
@@ -290,6 +305,7 @@ async function fetchData() {
   try {
     const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS);
     const data = await (await fetch("data.json", { signal })).json();
+    if (data.is_starting) return { notice: "the monitor has just started, and waits for the cluster's first reply" };
     return "error" in data ? { notice: "the monitor reaches no controller and no node" } : data;
   } catch {
     return { notice: "the monitor does not answer" };
@@ -305,6 +321,12 @@ function renderAge() {
   if (isStale) renderHealth("no data", "unavailable", [latestNotice ?? "the cluster does not answer"], []);
 }
 
+function listNotices({ status, holds }) {
+  if (status.controller_error) return [`maintenance holds are unknown: ${describeLeaderFault(status)}`];
+  const hasGateway = status.gateways.length + status.unreported_gateways.length > 0;
+  return hasGateway ? holds : ["no gateway is running, so no volume is served over NBD", ...holds];
+}
+
 async function refreshPage() {
   const data = await fetchData();
   setTimeout(refreshPage, REFRESH_INTERVAL_MILLISECONDS);
@@ -314,8 +336,7 @@ async function refreshPage() {
   } else {
     latestData = { ...data, time: Date.now() - 1000 * data.age_seconds };
     const { health, reasons, activities } = data.status;
-    const holds = data.status.controller_error ? ["maintenance holds are unknown without a leader"] : data.holds;
-    renderHealth(health, health, reasons, [...holds, ...activities]);
+    renderHealth(health, health, reasons, [...listNotices(data), ...activities]);
     for (const render of [renderTiles, renderRacks, renderNodes, renderPools, renderVolumes]) render(data);
     setChildren("charts", ...CHARTS.map((chart) => drawTimeSeries(data.history, chart)));
     main.hidden = false;

@@ -71,11 +71,12 @@ impl Metrics {
         ] {
             size_bytes.into_iter().for_each(|size_bytes| add_gauge(name, help, size_bytes as f64));
         }
-        if has_leader {
+        let has_rates = status.rate_window_seconds.is_some();
+        if has_rates {
             let rate = rates.growth_bytes_per_second;
             add_gauge("growth_bytes_per_second", "Growth of required copies, without repair", rate);
         }
-        if has_leader && capacity.free_bytes.is_some() {
+        if has_rates && capacity.free_bytes.is_some() {
             let seconds =
                 forecast.seconds_until_full.map_or(f64::INFINITY, |seconds| seconds as f64);
             add_gauge("time_until_full_seconds", "Time until full at the current growth", seconds);
@@ -145,12 +146,10 @@ impl Metrics {
 
     fn add_pool(&mut self, pool: &PoolStatus) {
         let labels = [("pool", &*pool.name)];
-        self.add_gauge(
-            "pool_full",
-            "1 if the pool refuses new blocks",
-            &labels,
-            pool.is_full.into(),
-        );
+        if pool.is_full || pool.used_bytes.is_some() {
+            let help = "1 if the pool refuses new blocks";
+            self.add_gauge("pool_full", help, &labels, pool.is_full.into());
+        }
         for (name, help, size_bytes) in [
             ("pool_quota_bytes", "Quota of the pool", pool.quota_bytes),
             ("pool_used_bytes", "Size of its blocks, each counted once", pool.used_bytes),
