@@ -61,8 +61,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     session: CloseLostAnnouncements;
     block: ReleaseExpiredSlots, PollDiscardQueue;
     lag: ReportLag;
-    control: FetchLatestState, ListControllers, GetStatus, GetRateWindow, Administer, ReportProcess, ListProcesses,
-        ListPools, ProbeControllerDisk,
+    control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
+        ListPools, ProbeControllerDisk, GetRateWindow,
         RegisterNode, Heartbeat;
     session: StoreFence;
     control: AddBlockLoss, ListOutdatedClients,
