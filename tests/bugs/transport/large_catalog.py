@@ -56,7 +56,9 @@ def run_commands(cluster, commands, batch_size=64):
             connection.makefile("rb") as reader,
         ):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # The preamble and the versions, each a TLS record of its own.
             connection.sendall(reader.read(8))
+            connection.sendall(reader.read(3))
             while batch := bodies[start_index : start_index + batch_size]:
                 frames = (
                     struct.pack("<IHHQ", len(body), 1, ADMINISTER_METHOD_ID, start_index + index + 1) + body
