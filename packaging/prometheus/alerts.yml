@@ -46,7 +46,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: No volume can be attached and no node replaced. See `qblock status`.
+          summary: No new writer can start, and no node can be replaced. See `qblock status`.
       - alert: QblockControllerDown
         expr: qblock_controller_up == 0
         for: 5m
