@@ -1,0 +1,147 @@
+# Journal
+
+Each entry records one design decision, measurement or review: the problem, the options, and what failed. It describes the code of its time;
+[docs/](../docs) describes the present one. **Replaced** marks an entry whose mechanism no longer exists, and **partly replaced** names the part that does not.
+
+The files whose names start with `bug-` describe single bugs, and are not listed. [The known issues](../docs/known-issues.md) link to the open ones.
+
+## Block protocol
+
+- [block-protocol](block-protocol.md): Where records live, and why each key is a Paxos register.
+- [lessons-from-other-systems](lessons-from-other-systems.md): What other systems do about quorums, garbage and full disks.
+- [unclean-detach](unclean-detach.md): Pending records and absence floors after a writer's death.
+- [resolution-delay](resolution-delay.md): How long a node waits before it resolves a live writer's record.
+- [partitioned-members](partitioned-members.md): Reads while two members cannot reach each other.
+- [signed-entries](signed-entries.md): Entries that only a gateway knows reach the nodes with a signature.
+- [client-write-path](client-write-path.md): Ordering, merging and the version cache of the client's writes. **Partly replaced:** the acknowledgement on the second vote, by [certificates](certificates.md).
+- [read-copies](read-copies.md): Cached copies in the reader's rack, for boot storms.
+
+## Rollbacks, rebuilds and restores
+
+- [certificates](certificates.md): A decision needs three votes, or two with stored positions (R20).
+- [confirming-a-start](confirming-a-start.md): When a restarted or rebooted node may vote (R9).
+- [rollback-witnesses](rollback-witnesses.md): A timed wait for gateways and partners that hold a node's position. **Replaced** by [confirming-a-start](confirming-a-start.md) and [certificates](certificates.md).
+- [losses](losses.md): Doubtful blocks give `EIO` after a group's rebuild (R21).
+- [controller-recovery](controller-recovery.md): Controllers that lose their disks, and their rebuild from the nodes.
+- [controller-database-checks](controller-database-checks.md): Damage and rollback of a controller's database.
+- [two-revision-deletions](two-revision-deletions.md): Deletion intents, and `--abandon` in place of a forced rebuild (R22).
+- [restore-starts-a-history](restore-starts-a-history.md): A restore of the whole cluster starts a new history (R23).
+
+## Who may write
+
+- [claims-in-the-catalog](claims-in-the-catalog.md): Attachment IDs and claims in the volume's entry (W1 to W9).
+- [claims-in-the-gateway](claims-in-the-gateway.md): How the gateway and the client keep and report their claims.
+- [idle-guests-by-bare-name](idle-guests-by-bare-name.md): What protects a guest that has no connection and no ID.
+- [attachments](attachments.md): The attach epoch, its hand-over and the unclean mark. **Partly replaced:** the protection after forced commands, by [claims-in-the-catalog](claims-in-the-catalog.md).
+- [fences-and-open-volumes](fences-and-open-volumes.md): The fence precedes a snapshot or revert; open volumes and locks. **Partly replaced:** open records and locks, by [claims-in-the-catalog](claims-in-the-catalog.md); the replay of old commands, by [logged-effects](logged-effects.md).
+- [clients-of-ended-sessions](clients-of-ended-sessions.md): A file per connection, and recognition of the client's process. **Replaced** by [claims-in-the-gateway](claims-in-the-gateway.md).
+- [lost-clients](lost-clients.md): A durable record per lost TCP address. **Replaced** by [claims-in-the-gateway](claims-in-the-gateway.md).
+
+## Space
+
+- [credits](credits.md): Slots that a node reserves for gateways in advance (R2).
+- [waiting-for-space](waiting-for-space.md): Fairness among writes that wait for space; a full record table. **Partly replaced:** space for overwrites after a snapshot's deletion, by [layer-overwrites](layer-overwrites.md).
+- [write-back-space](write-back-space.md): Space for a reader's write-back on a full node. **Replaced** by [pending-limits](pending-limits.md).
+- [pending-limits](pending-limits.md): Limits on a partner's unreplicated versions (R15).
+- [row-grants](row-grants.md): Rows that a node keeps free for the keys that it misses (R16).
+- [rows-and-slots](rows-and-slots.md): The record table and the slots share the quota.
+- [layer-overwrites](layer-overwrites.md): Overwrites and discards on a full node after a snapshot's deletion.
+- [missing-copies](missing-copies.md): Space that is kept for missing third copies (R18).
+- [reclamation](reclamation.md): Freeing a deleted volume's copies without a scan.
+- [pools](pools.md): Pool quotas, and the space of snapshots.
+- [state-size-estimate](state-size-estimate.md): One estimate of the catalog's size for controllers and nodes.
+
+## Node and store
+
+- [slots-or-segment-log](slots-or-segment-log.md): Fixed slots against a segment log, both built and measured.
+- [node-store-log](node-store-log.md): The log, the record table and compaction.
+- [node-store-memory-and-space](node-store-memory-and-space.md): The index, and files that follow the quota. **Partly replaced:** the index, by [large-node](large-node.md); the rows for tombstones, by [rows-and-slots](rows-and-slots.md).
+- [large-node](large-node.md): Memory, restart time and stalls with 60 million copies.
+- [patches-or-whole-blocks](patches-or-whole-blocks.md): When a small write is logged as a patch.
+- [borrowed-log](borrowed-log.md): A log that grows into free slots.
+- [torn-or-damaged](torn-or-damaged.md): Telling a torn write from a damaged one (R17). **Partly replaced:** silently giving up a damaged version after a lost disk, by [losses](losses.md).
+- [row-digest](row-digest.md): Proving that the record table matches the log (R19).
+- [unreadable-sectors](unreadable-sectors.md): A read error counts as an invalid page.
+- [hung-disks](hung-disks.md): Detecting a disk that completes no I/O.
+- [node-structure](node-structure.md): One owner for each piece of a node's state.
+
+## Placement and repair
+
+- [placement](placement.md): The initial placement of the groups.
+- [group-count](group-count.md): The default number of groups.
+- [replica-set-change](replica-set-change.md): Replacing one member of a replica set (R6 to R8). **Partly replaced:** its rollback detection, by [confirming-a-start](confirming-a-start.md); the reads after a rebuild, by [losses](losses.md).
+- [relocation-planner](relocation-planner.md): How a node chooses which groups to move, and where (R13).
+- [repair](repair.md): Finding and copying the writes that a member has missed.
+- [repair-pacing](repair-pacing.md): The pace of a replacement under client load.
+- [missed-copies](missed-copies.md): Why a healthy cluster at saturation missed third copies.
+
+## Controllers, formats and security
+
+- [state-distribution](state-distribution.md): How nodes and gateways receive the cluster state. **Partly replaced:** the nodes' positions in the controllers, by [confirming-a-start](confirming-a-start.md).
+- [leader-relay](leader-relay.md): Reaching the leader through a follower.
+- [logged-effects](logged-effects.md): The Raft log holds effects, not commands.
+- [tagged-encoding](tagged-encoding.md): A field mask before each stored struct.
+- [access-control](access-control.md): Revocation, enrollment and renewal of certificates.
+
+## Volume features and tools
+
+- [nbd-gateway](nbd-gateway.md): The NBD server's threads and connections, resent requests, import and export.
+- [flatten](flatten.md): Copying a clone's inherited blocks while its guest writes.
+- [dirty-bitmaps](dirty-bitmaps.md): Listing the changed blocks between two snapshots.
+- [many-snapshots](many-snapshots.md): A request's cost with many snapshots, volumes and groups.
+- [monitoring](monitoring.md): One monitor for the whole cluster.
+- [local-launcher](local-launcher.md): The local cluster's addresses and processes, and `fsck`.
+
+## Flow control
+
+- [flow-control](flow-control.md): Windows per volume and per connection.
+- [standing-queues](standing-queues.md): Windows that cost nothing without a standing queue.
+- [lagging-member](lagging-member.md): Commit marks and a backlog limit for a lagging member. **Partly replaced:** the backlog limit, by [flow-control](flow-control.md).
+- [write-pacing](write-pacing.md): Sending a large write in consecutive parts. **Replaced** by [flow-control](flow-control.md).
+
+## Speed
+
+- [rpc-transport](rpc-transport.md): The RPC layer, its TLS records and its boundary with the simulator.
+- [write-path](write-path.md): The node's write path and its roofline.
+- [write-latency](write-latency.md): Where a write's time goes, and huge pages.
+- [disk-tail](disk-tail.md): The disk's share of the p99, and scheduling changes that did not help.
+- [cpu-and-wake-ups](cpu-and-wake-ups.md): The first CPU profiles, wake-ups and the read path.
+- [copies-and-polling](copies-and-polling.md): Memory copies, page faults and busy polling.
+- [request-path](request-path.md): The CPU floor of a request, and running it to completion.
+- [gateway-path](gateway-path.md): The gateway's request path, driven by replies.
+- [node-footprint](node-footprint.md): CPU time and memory of a lightly loaded node.
+
+## Measurements
+
+- [baseline](baseline.md): The first working commit, and the gains since.
+- [results-of-0.1](results-of-0.1.md): Release 0.1.0 against its targets and Ceph.
+- [results-of-0.2](results-of-0.2.md): Release 0.2.0 against 0.1.0.
+- [cost-of-fixes](cost-of-fixes.md): What the witness file's sync before each vote and the gateways' witness tables cost. **Partly replaced:** both mechanisms, by [certificates](certificates.md).
+- [scale](scale.md): The first runs with 1,000 nodes and 60 machines.
+- [studio-run](studio-run.md): 600 nodes on 60 machines, against an echo service.
+
+## Testing
+
+- [simulator](simulator.md): Running the production code on a virtual clock; the history checker.
+- [simulated-guests](simulated-guests.md): Simulating the gateway, its guests and Raft; named guards.
+- [simulator-findings](simulator-findings.md): The defects that the simulator has found.
+- [mutation-checks](mutation-checks.md): Showing that the tests detect a missing rule. **Partly replaced:** many text anchors, by the guards of [simulated-guests](simulated-guests.md).
+- [wire-fuzzing](wire-fuzzing.md): Golden tests and fuzzing of the wire format.
+- [fault-testing](fault-testing.md): Faults on real processes, and the first audit.
+- [tests-against-0.1](tests-against-0.1.md): Whether the regression tests fail on 0.1.0.
+- [intermittent-failures](intermittent-failures.md): Causes of tests that failed intermittently.
+- [repeated-rust-tests](repeated-rust-tests.md): Repeating the Rust tests under load.
+- [intermittent-bug-scripts](intermittent-bug-scripts.md): Races in the bug scripts.
+
+## Model-run audits and reviews
+
+- [specification-audit](specification-audit.md): The code against the NBD specification, Linux I/O, openraft and rustls.
+- [final-audit](final-audit.md): The promises of 0.1.0 and their evidence.
+- [audit-of-0.2](audit-of-0.2.md): The promises of 0.2.0 and their evidence.
+- [review-of-0.2](review-of-0.2.md): One write, one read and one drop of 0.2.0, traced through the code.
+- [caveats-against-promises](caveats-against-promises.md): Whether the manual's caveats break a promise.
+- [refused-write-audit](refused-write-audit.md): Whether a shortage of space can half apply a refused write.
+- [operator-trial](operator-trial.md): Following the manual on separate machines.
+- [review-of-final-test-changes](review-of-final-test-changes.md): The test changes between 9041da57 and 408f3343.
+- [review-of-load-independent-tests](review-of-load-independent-tests.md): The changes that made tests independent of load.
+- [review-of-0.3-test-changes](review-of-0.3-test-changes.md): The test changes and the upgrade of 0.3.0.
