@@ -17,7 +17,7 @@ client files are complete, the displacement does not apply to it. A timed-out co
 
 ## Limit
 
-An older reader that also uses TCP cannot be told from the guest, so that needs `volume unlock`, as [documented](../docs/nbd.md#failover).
+An older reader that also uses TCP cannot be told from the guest, so that needs `volume unlock`, as [documented](../docs/nbd.md#who-may-write).
 
 ## Cost
 

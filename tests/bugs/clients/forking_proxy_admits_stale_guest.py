@@ -2,7 +2,7 @@
 """A guest reaches gateway-0's Unix socket through a proxy that forks for each connection (socat). The gateway is
 killed, a replacement writes on gateway-1 and stops, and the gateway restarts.
 
-Expected (B1, docs/nbd.md#failover): the stale guest gets EPERM. --control: no proxy.
+Expected (B1, docs/nbd.md#who-may-write): the stale guest gets EPERM. --control: no proxy.
 --exec: the proxy executes a program for each connection. --socat: the gateway knows the proxy's command name.
 """
 

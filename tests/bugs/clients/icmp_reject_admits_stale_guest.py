@@ -2,7 +2,7 @@
 """A firewall rejects the gateway's packets to a TCP guest with its default reply, ICMP port unreachable. The connection
 times out. The guest's replacement writes on another gateway and stops, and the rule is removed.
 
-Expected (B1, docs/nbd.md#failover): the old guest's resent write is refused. --control: the firewall drops the packets.
+Expected (B1, docs/nbd.md#who-may-write): the old guest's resent write is refused. --control: the firewall drops the packets.
 """
 
 import subprocess

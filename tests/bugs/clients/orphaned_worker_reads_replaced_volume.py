@@ -2,7 +2,7 @@
 """A service forks a worker, which opens a volume on the Unix socket. The service's main process exits. The gateway is killed,
 the volume is deleted with --force and created again, a new guest writes on gateway-1 and stops, and the gateway restarts.
 
-Expected (B1, docs/nbd.md#failover: "refuses a process whose export's name was reused"). --control: the main process stays.
+Expected (B1, docs/nbd.md#who-may-write): the client does not read the new volume. --control: the main process stays.
 """
 
 import subprocess

@@ -2,7 +2,7 @@
 """A guest has only read when its gateway is killed. The controllers are rebuilt, a replacement writes through
 gateway-0 and stops, and the gateway starts again.
 
-Expected (B1, docs/nbd.md#failover): the stale guest's write is refused. --control: the controllers restart with
+Expected (B1, docs/nbd.md#who-may-write): the stale guest's write is refused. --control: the controllers restart with
 their data.
 """
 

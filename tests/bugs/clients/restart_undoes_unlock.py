@@ -2,7 +2,7 @@
 """A TCP guest connects while gateway-0 reaches no controller, and writes once it does. The gateway and the guest are killed.
 A replacement writes on gateway-1, and the operator runs `volume unlock`. gateway-0 returns, and the guest migrates back.
 
-Expected (V12, docs/nbd.md#failover): after the unlock, the migrated guest writes. --control: the first guest connects with a leader.
+Expected (V12, docs/nbd.md#who-may-write): after the unlock, the migrated guest writes. --control: the first guest connects with a leader.
 --early-kill: the gateway is killed at most 1 s after the write.
 """
 

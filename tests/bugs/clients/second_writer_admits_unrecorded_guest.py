@@ -2,7 +2,7 @@
 """A guest has only read when gateway-1 is killed. The controllers are rebuilt, and a replacement writes on gateway-0.
 gateway-1 returns and refuses the stale guest. A new guest on gateway-1 is refused too and stops, one on gateway-0 writes, and gateway-1 restarts.
 
-Expected (B1, docs/nbd.md#failover): the stale guest is still refused.
+Expected (B1, docs/nbd.md#who-may-write): the stale guest is still refused.
 """
 
 import shutil

@@ -2,7 +2,7 @@
 """A TCP guest ends without reconnecting to its restarted gateway. The operator runs `volume unlock`, deletes the
 volume without --force, and creates one of that name.
 
-Expected (docs/nbd.md#failover): a new guest can write. --control: no restart.
+Expected (docs/nbd.md#who-may-write): a new guest can write. --control: no restart.
 """
 
 import time
