@@ -88,7 +88,13 @@ impl Client {
         let mut has_leader = self.fetch_leader_state().await;
         let mut may_wait_for_election =
             name.attachment_id.is_none() && name.snapshot_name.is_none();
+        let mut backoff = self.context().create_backoff(self.context().compute_deadline());
+        let mut is_claim_outdated = false;
         loop {
+            // A leader that keeps answering without recording the claim must not be flooded.
+            if is_claim_outdated && has_leader {
+                sleep(backoff.next_delay()).await;
+            }
             let (entry, target) = self.fetch_export(name, options, has_leader).await?;
             if !has_leader && may_wait_for_election && self.has_rival_holder(&entry) {
                 may_wait_for_election = false;
@@ -118,6 +124,7 @@ impl Client {
                         || claim.validity.get() == Validity::Ended
                         || self.find_export(name, options)?.1 != target
                     {
+                        is_claim_outdated = true;
                         continue;
                     }
                 }
