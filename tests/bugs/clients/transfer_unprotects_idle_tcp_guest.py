@@ -26,7 +26,7 @@ def test_second_guest():
             destination = TcpQemuIo(cluster, 1, "quickstart")
         if "--withdraw" in sys.argv:
             destination.process.communicate(b"quit\n")
-            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
+            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0", "--from", "gateway-0")
         error = cluster.start_bare_qemu(2, "quickstart").run_command("write -P 0xee 0 4k")
         guest_error = guest.run_command("write -P 1 64k 4k")
         return not error, f"the second guest's write: {error or 'applied'}; the first one's: {guest_error or 'applied'}"

@@ -93,9 +93,15 @@ impl Admin {
         Ok(reply.update.volumes.first().and_then(|volume| volume.transfer.clone()))
     }
 
-    /// See `AdminCommand::UnlockVolumes`.
+    /// See `AdminCommand::UnlockVolumes`. With `ends_stale_claims`, it fails unless a group stores the result.
     pub async fn unlock_volumes(&self, ends_stale_claims: bool) -> Result<(), AdminError> {
-        self.run_command(AdminCommand::UnlockVolumes { ends_stale_claims }).await.map(drop)
+        self.run_command(AdminCommand::UnlockVolumes { ends_stale_claims }).await?;
+        // The reply has no volumes. A repetition must also store what an earlier call has changed.
+        match self.push_volumes().await {
+            Err(error) if !ends_stale_claims => tracing::warn!("{error}"),
+            result => result?,
+        }
+        Ok(())
     }
 
     /// Lists the gateways that have ever reported, and were not removed.

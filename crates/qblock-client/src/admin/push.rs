@@ -58,6 +58,20 @@ impl Admin {
         is_stored.then_some(()).ok_or(AdminError::ChangeNotStored { volume_id: None })
     }
 
+    /// Like [`Self::push_change`], for the leader's entries of all volumes and its gateway table.
+    pub(super) async fn push_volumes(&self) -> Result<(), AdminError> {
+        self.fetch_leader_state().await?;
+        let update = {
+            let state = self.cluster.state();
+            let group_id = state.iter_groups().next().map(|(group_id, _)| group_id);
+            let volumes = state.iter_volumes().filter(|_| guard!("R22.unlock-all-is-stored"));
+            let update = state.select_entries(group_id, volumes.map(|volume| volume.volume_id));
+            StateUpdate { gateways: Some(state.gateways().clone()), ..update }
+        };
+        let is_stored = self.store_change(update, false, FENCE_TIMEOUT).await;
+        is_stored.then_some(()).ok_or(AdminError::ChangeNotStored { volume_id: None })
+    }
+
     /// Returns whether a majority of some group has confirmed `update` within `push_timeout`.
     ///
     /// If a removal leaves no group with two members, any remaining node suffices, because a rebuild then

@@ -6,7 +6,9 @@ use qblock_sim::{Message, RuleAction};
 use std::time::Duration;
 
 use qblock_protocol::{BlockIndex, ClaimState};
-use qblock_sim::fleet::{ClientKind, ListenerKind, Naming, StreamEnd, VOLUME_NAME};
+use qblock_sim::fleet::{
+    ClientKind, Fleet, FleetOptions, ListenerKind, Naming, StreamEnd, VOLUME_NAME,
+};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -234,5 +236,27 @@ fn keeps_lock_whose_gateway_reports_end_of_claim_late() {
         recover(fleet).await;
 
         assert_eq!(fleet.get_claim_state(0), Some(ClaimState::Locked));
+    });
+}
+
+#[test]
+fn keeps_unlock_of_all_volumes_across_rebuild_before_next_heartbeat() {
+    let options = FleetOptions { uses_raft: true, ..FleetOptions::new(Naming::BareName) };
+    Fleet::run(options, async |fleet| {
+        let (cluster, guest) = (fleet.cluster(), fleet.start_writer(0).await);
+        fleet.revert_volume(true).await.unwrap();
+        guest.shut_down();
+        sleep(SHORT_DELAY).await;
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.sender.starts_with("controller")
+                && ["node", "gateway"].iter().any(|role| message.receiver.starts_with(role))
+        });
+
+        cluster.connect_admin().unlock_volumes(true).await.unwrap();
+
+        cluster.list_controller_names().iter().for_each(|name| cluster.wipe_controller(name));
+        cluster.network().remove_rule(rule_id);
+        fleet.rebuild_controllers().await;
+        assert_eq!(fleet.get_claim_state(0), None);
     });
 }
