@@ -48,3 +48,14 @@ The first would corrupt a connected guest's filesystem too. A claim that an upgr
 | A reader without a leader sees a dead gateway's write appear | Only a new attach epoch can exclude that write, the reader cannot tell a dead holder from a live one, and promise 3 forbids the read to wait |
 | On a multi-attach volume, a resent write follows another gateway's | The writes are concurrent, so either order is right. NBD has no request identity by which a second application could be recognized |
 | A client of a volume that was deleted before the upgrade reads a reused name, or a reader of 0.1.0 runs through `unlock --all` | The earlier release kept no record. Refusing every reader until the unlock is possible, and would stop all backups |
+
+## A takeover while one group is unavailable
+
+`benchmarks/takeover.py --nodes COUNT --quota 16MiB` pauses the old gateway and kills two members of one group. One run each of a development build, on 32 cores that other builds loaded. The old guest overwrote nothing.
+
+| Nodes | First write by bare name | With an ID, including `attach --force` |
+| --- | --- | --- |
+| 20 | 3.4 s | 14.3 s |
+| 100 | 4.1 s | 14.3 s |
+
+The ID's time is two timeouts in sequence: 4 s for the paused gateway to confirm (W9), and 10 s for the fence (W8). 600 nodes are not measured.
