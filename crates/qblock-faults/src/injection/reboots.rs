@@ -69,8 +69,7 @@ impl Injector<'_> {
             RebootStep::RackWithoutControllers => {
                 let rack = self.select_rack().await?;
                 let names = self.list_names(|it| it.role == Role::Controller || rack.contains(it));
-                self.kill_processes(&names).await?;
-                self.check_progress().await?;
+                self.run_without(&names, self.check_progress()).await?;
                 self.end_outage(&names).await
             }
             RebootStep::RebootBesideDeadRack | RebootStep::PowerLossWithDeadRack => {
@@ -80,12 +79,14 @@ impl Injector<'_> {
                     names.retain(|name| name.role == Role::Node);
                     names = Vec::from_iter(names.choose(&mut *self.rng.borrow_mut()).copied());
                 }
-                self.power_off(&rack).await?;
-                self.sleep_during_outage().await;
-                self.power_off(&names).await?;
-                self.start_processes(&names).await?;
-                self.confirm_nodes_without_witnesses(&names).await?;
-                self.check_progress().await?;
+                let reboot_machines = async {
+                    self.sleep_during_outage().await;
+                    self.power_off(&names).await?;
+                    self.start_processes(&names).await?;
+                    self.confirm_nodes_without_witnesses(&names).await?;
+                    self.check_progress().await
+                };
+                self.run_without(&rack, reboot_machines).await?;
                 self.end_outage(&rack).await
             }
             RebootStep::Restore => self.restore_one_machine().await,
@@ -125,6 +126,22 @@ impl Injector<'_> {
     async fn sleep_during_outage(&self) {
         let duration = self.rng.borrow_mut().random_range(Duration::ZERO..MAX_OUTAGE_DURATION);
         sleep(duration).await;
+    }
+
+    /// Runs `task` while `names` either refuse connections or are silent, and leaves them powered off.
+    async fn run_without(
+        &self,
+        names: &[ProcessName],
+        task: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        if self.rng.borrow_mut().random() {
+            self.power_off(names).await?;
+            return task.await;
+        }
+        self.log_names("pausing", names);
+        names.iter().try_for_each(|&name| self.get_process(name).send_signal(Signal::STOP))?;
+        let result = task.await;
+        self.power_off(names).await.and(result)
     }
 
     async fn kill_processes(&self, names: &[ProcessName]) -> Result<()> {
