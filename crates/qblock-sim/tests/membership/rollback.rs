@@ -5,14 +5,17 @@ use std::rc::Rc;
 use std::slice;
 use std::time::Duration;
 
+use futures::future::join;
+use qblock_client::ClientConfig;
 use qblock_client::admin::{Health, NodeState};
-use qblock_protocol::message::block::{Commit, Prepare};
+use qblock_protocol::message::block::{Accept, Commit, Prepare};
 use qblock_protocol::message::change::{ListRecentEntries, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, Heartbeat, RegisterNode};
 use qblock_protocol::message::position::{ConfirmStart, ReportPosition, StorePositions};
 use qblock_protocol::message::repair::{CompareDigests, ReportMissed};
 use qblock_protocol::message::session::{LogPosition, PushState, Witness};
 use qblock_protocol::{Method, NodeId};
+use qblock_quorum::WitnessPolicy;
 use qblock_sim::{Cluster, ClusterOptions, MachineImage, Message, RuleAction, RuleId};
 use tokio::time::{sleep, timeout};
 
@@ -339,6 +342,69 @@ fn votes_after_power_loss_directly_after_replacement_of_dead_witness() {
         cut_all_power(&cluster);
 
         start_processes_except(&cluster, &[&dead_name]);
+
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+    });
+}
+
+/// An open issue: see `journal/confirming-a-start.md`.
+#[test]
+#[should_panic(expected = "Unconfirmed")]
+fn votes_after_power_loss_in_two_stages_with_dead_member_and_no_operator() {
+    Cluster::run(create_options(4), async |cluster| {
+        let Members { subject, holder, third, value, .. } = write_first_value(&cluster).await;
+        let mut first_names = cluster.list_node_names();
+        first_names.retain(|name| ![&subject, &third].contains(&name));
+        first_names.iter().for_each(|name| cluster.cut_power(name));
+        sleep(OBSERVATION_PERIOD).await;
+        cut_all_power(&cluster);
+
+        start_processes_except(&cluster, &[&holder]);
+
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+    });
+}
+
+/// An open bug: see `journal/certificates.md`.
+#[test]
+#[should_panic(expected = "have copy_count=0 of committed")]
+fn keeps_write_in_flight_during_resolution_without_witnesses_and_restore() {
+    Cluster::run(create_options(9), async |cluster| {
+        let Members { subject, holder, third, image, .. } = write_first_value(&cluster).await;
+        let config = ClientConfig { name: "resolver".into(), ..ClientConfig::default() };
+        let (network, resolver) = (cluster.network(), cluster.connect_client("rack-0", config));
+        resolver.open_volume(VOLUME).await.unwrap();
+        let holder_name = holder.clone();
+        let late_accepts = network.add_rule(RuleAction::Hold, move |message| {
+            message.is_from(WRITER)
+                && message.is_request::<Accept>()
+                && !message.is_to(&holder_name)
+        });
+        network.add_rule(RuleAction::Drop, |message| {
+            message.is_request::<Prepare>() && !message.is_from("resolver")
+        });
+        let resolve_and_restore = async {
+            let get_entry = || cluster.get_node(&holder).unwrap().list_entries(GROUP_ID)[0];
+            wait_until_true(|| !get_entry().1.is_committed).await;
+            let mut names = cluster.list_node_names();
+            names.retain(|name| ![&subject, &third].contains(&name));
+            let names = Vec::from_iter(names.iter().map(String::as_str));
+            let partition = network.add_partition(&["resolver", &subject, &third], &names);
+            let ((key, state), policy) = (get_entry(), WitnessPolicy::IfResponsive);
+            resolver.cluster().resolve_with_policy(key, state.ballot, None, policy).await.unwrap();
+            drop(resolver);
+            network.add_partition(&["resolver"], &[&subject]);
+            cluster.kill_process(&third);
+            cluster.restore_machine(&subject, &image);
+            network.remove_rule(partition);
+            cluster.start_process(&subject);
+            network.remove_rule(late_accepts);
+        };
+        let ((), value) = join(resolve_and_restore, write_block(&cluster, 0)).await;
+
+        cluster.start_process(&third);
+        network.remove_faults();
+        sleep(OBSERVATION_PERIOD).await;
 
         assert_eq!(read_block(&cluster, READER, 0).await, value);
     });
