@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use qblock_protocol::message::demand::MAX_SMALL_COST_BYTES;
-use qblock_protocol::{PAGE_BYTES, VolumeId, guard};
+use qblock_protocol::{PAGE_BYTES, REPLICA_COUNT, VolumeId, guard};
 use rustc_hash::FxHashMap;
 
 use super::window::{INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES};
@@ -17,6 +17,9 @@ const HEAVY_COST_FACTOR: usize = 8;
 const MIN_WINDOW_BYTES: usize = 512 << 10;
 /// A volume's recent cost is that of about this many intervals.
 const RECENT_INTERVAL_COUNT: usize = 8;
+/// The window grows by this fraction in each interval that delays no light volume. A write awaits all
+/// members (R20), each of which probes its window independently. See `journal/certificates.md`.
+const GROWTH_DIVISOR: usize = 64 * REPLICA_COUNT;
 
 pub(super) struct HeavyVolumeLimiter {
     window_bytes: usize,
@@ -77,13 +80,13 @@ impl HeavyVolumeLimiter {
         // Among many busy volumes, or for a burst, a lower window would only add to the delay.
         let has_heavy_volume = self.max_recent_cost * 3 >= self.total_recent_cost
             && self.max_recent_cost >= RECENT_INTERVAL_COUNT * MIN_WINDOW_BYTES;
-        // These steps balance when one interval in twenty-five delays the light volumes.
+        // These steps balance when one interval in twenty-five delays the light volumes on some member.
         let window_bytes =
             if has_heavy_volume && guard!("flow.shared-window") && delayed_count * 16 > light_count
             {
                 self.window_bytes.min(INITIAL_WINDOW_BYTES) * 2 / 3
             } else {
-                self.window_bytes + self.window_bytes / 64
+                self.window_bytes + self.window_bytes / GROWTH_DIVISOR
             };
         self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }

@@ -27,8 +27,8 @@ fn count_connections(testbed: &Testbed) -> u64 {
     node_ids.into_iter().map(|id| cluster.connect_node(id).unwrap().connection_id()).max().unwrap()
 }
 
-/// Checks a percentile of a light volume's write latency against twice its 99th percentile alone.
-fn check_latency_beside_large_writer(percent: usize) {
+#[test]
+fn keeps_latency_of_light_volume_beside_large_writer_on_same_or_other_gateway() {
     for client_count in [1, 2] {
         run_testbed(3, client_count, 2, async |testbed| {
             let loads = [LIGHT_WRITES, create_writes(MIB, 64)];
@@ -37,26 +37,12 @@ fn check_latency_beside_large_writer(percent: usize) {
 
             let reports = testbed.run_loads(&loads, 2 * SECOND).await;
 
-            let (latency, rate) = (reports[0].get_percentile(percent), reports[1].mib_per_second);
+            let latency = reports[0].get_percentile(99);
+            assert!(latency <= 2 * alone, "latency={latency:?} alone={alone:?}");
+            let rate = reports[1].mib_per_second;
             assert!(rate >= 0.4 * DISK_MIB_PER_SECOND, "rate={rate}");
-            assert!(
-                latency <= 2 * alone,
-                "the light volume is delayed: latency={latency:?} alone={alone:?}"
-            );
         });
     }
-}
-
-#[test]
-fn keeps_latency_of_light_volume_beside_large_writer_on_same_or_other_gateway() {
-    check_latency_beside_large_writer(90);
-}
-
-/// An open issue: a write awaits the slowest of three members. See `journal/certificates.md`.
-#[test]
-#[should_panic(expected = "the light volume is delayed")]
-fn keeps_tail_latency_of_light_volume_beside_large_writer() {
-    check_latency_beside_large_writer(99);
 }
 
 #[test]
