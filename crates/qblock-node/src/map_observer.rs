@@ -80,6 +80,9 @@ impl MapObserver {
             if is_group_required(replica, member, group_id, &group) {
                 replica.set_group_surplus(group_id, false);
             }
+            if previous.is_some_and(|previous| previous.members != group.members) {
+                replica.request_pool_report();
+            }
             if group.change.is_some() {
                 self.changes.restart_abort_timer((group_id, group.epoch));
             }

@@ -50,6 +50,7 @@ pub(crate) async fn release_groups(replica: &Replica) {
             && !replica.groups.borrow().is_joining(group_id)
         {
             replica.set_group_surplus(group_id, true);
+            replica.request_pool_report();
             drop_floors(replica, group_id);
             replica.entries.check_high_water();
         }

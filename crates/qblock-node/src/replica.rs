@@ -56,6 +56,14 @@ impl Replica {
         counters.readopted_bytes += later_bytes.saturating_sub(earlier_bytes);
     }
 
+    /// Call it when copies pass to another replica set. Until all four nodes of a move have reported it,
+    /// the leader counts the group's part of a pool from both sets or from neither.
+    pub fn request_pool_report(&self) {
+        if !self.cluster.state().pools().is_empty() {
+            self.events.report_changed.notify_one();
+        }
+    }
+
     pub fn new(config: NodeConfig, store: Store, cluster: Rc<Cluster>, journal: Journal) -> Self {
         let group_count = config.store.group_count;
         let journal = Rc::new(journal);
