@@ -45,7 +45,9 @@ pub enum NodeError {
          groups; correct the file and keep the data directory"
     )]
     WrongGroupCount { group_count: u32, expected: u32 },
-    #[error("cannot read or write the witness file {path:?}; its directory must be writable")]
+    #[error(
+        "cannot read the witness file {path:?}; check its permissions and those of its directory"
+    )]
     WitnessFile { path: std::path::PathBuf, source: std::io::Error },
     #[error(
         "this node has the cluster map of other controllers than the running ones, and no volume; \

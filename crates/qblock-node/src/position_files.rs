@@ -5,7 +5,6 @@ use std::fmt::Debug;
 use std::io;
 use std::path::Path;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use qblock_disk::OperationCounts;
@@ -13,7 +12,6 @@ use qblock_protocol::message::session::Witness;
 use qblock_protocol::{ClusterId, HistoryId};
 use qblock_quorum::Cluster;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 
 use crate::identity::Identity;
 use crate::ticket_lock::TicketLock;
@@ -21,7 +19,6 @@ use crate::{NodeConfig, NodeError};
 
 /// Exceeds the size of each encoded record.
 pub(crate) const MAX_RECORD_BYTES: usize = 96;
-const WRITE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// One record in the machine's memory. It outlives the process, no disk image contains it, and a
 /// reboot erases it.
@@ -84,6 +81,8 @@ pub(crate) struct PositionFiles {
     requested_sequence: Cell<u64>,
     /// Covered by the witness file.
     stored_sequence: Cell<u64>,
+    /// Counts the writes of the witness file that have succeeded or failed.
+    ended_write_count: Cell<u64>,
 }
 
 impl PositionFiles {
@@ -99,6 +98,7 @@ impl PositionFiles {
             witness_lock: TicketLock::default(),
             requested_sequence: Cell::new(0),
             stored_sequence: Cell::new(0),
+            ended_write_count: Cell::new(0),
         }
     }
 
@@ -130,12 +130,15 @@ impl PositionFiles {
         Ok(positions.filter(|it| self.is_of_this_history(it)).map(|it| it.witness).collect())
     }
 
-    /// Replaces what the files have from earlier starts.
+    /// Replaces what the files have from earlier starts. A node whose witness file cannot be written
+    /// starts all the same, because reads need it.
     pub async fn start_writing(&self) -> Result<(), NodeError> {
         self.is_writable.set(true);
         self.update_runtime_file();
-        let Some(file) = &self.witness_file else { return Ok(()) };
-        self.write_witness_file(&**file).await.map_err(|error| convert_error(&**file, error))
+        if let Some(file) = &self.witness_file {
+            self.write_witness_file(&**file).await.ok();
+        }
+        Ok(())
     }
 
     /// Must precede each reply that reports durable state.
@@ -151,7 +154,7 @@ impl PositionFiles {
     }
 
     /// Returns whether the witness file covers `sequence`, which must be durable. One write serves
-    /// all waiting callers. It fails only if the incarnation has ended.
+    /// all waiting callers. It fails if that write does, or if the incarnation has ended.
     pub async fn sync_witness_file(&self, sequence: u64) -> bool {
         let Some(file) = &self.witness_file else { return true };
         self.requested_sequence.update(|requested| requested.max(sequence));
@@ -160,11 +163,12 @@ impl PositionFiles {
             if self.identity.get_member().is_none() {
                 return false;
             }
-            // The caller waits meanwhile, and the disk watchdog takes the node out of service.
             if self.stored_sequence.get() < sequence
                 && self.write_witness_file(&**file).await.is_err()
             {
-                sleep(WRITE_RETRY_DELAY).await;
+                // The disk watchdog takes the node out of service only for a write that hangs.
+                self.requested_sequence.set(self.stored_sequence.get());
+                return false;
             }
         }
         true
@@ -177,8 +181,10 @@ impl PositionFiles {
 
     async fn write_witness_file(&self, file: &dyn WitnessFile) -> io::Result<()> {
         if let Some(position) = self.get_own_position() {
-            file.write_record(postcard::to_stdvec(&position).expect("a position serializes"))
-                .await?;
+            let record = postcard::to_stdvec(&position).expect("a position serializes");
+            let result = file.write_record(record).await;
+            self.ended_write_count.update(|count| count + 1);
+            result?;
             self.stored_sequence.set(position.witness.position.sequence);
         }
         Ok(())
@@ -190,9 +196,9 @@ impl PositionFiles {
 
     /// Returns the progress of the witness file's writes, for the disk watchdog.
     pub fn get_witness_file_counts(&self) -> OperationCounts {
-        let completed_count = self.stored_sequence.get();
-        let is_pending =
-            completed_count < self.requested_sequence.get() && self.identity.get_member().is_some();
+        let completed_count = self.ended_write_count.get();
+        let is_pending = self.stored_sequence.get() < self.requested_sequence.get()
+            && self.identity.get_member().is_some();
         OperationCounts { pending_count: is_pending.into(), completed_count }
     }
 }

@@ -12,7 +12,9 @@ use futures::StreamExt;
 use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::Vote;
-use qblock_protocol::message::position::{MAX_WITNESS_COUNT, StoreOnWitnesses, WitnessIds};
+use qblock_protocol::message::position::{
+    MAX_WITNESS_COUNT, StoreOnWitnesses, StorePositions, WitnessIds,
+};
 use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{Member, NodeId, guard, is_majority};
@@ -54,7 +56,7 @@ impl VoterPosition {
     }
 }
 
-/// Whether a decision with two votes may do without the voters' witnesses.
+/// Whether a decision with two votes may do without the voters' witnesses and witness files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WitnessPolicy {
     Required,
@@ -65,8 +67,8 @@ pub enum WitnessPolicy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Certificate {
     Complete,
-    /// Only the voters have stored the positions. The read may return, but it sends no commit mark,
-    /// so that the next user of the record tries the witnesses again.
+    /// The witnesses or the witness file of a voter lack its position. The read may return, but it sends
+    /// no commit mark, so that the next user of the record tries them again.
     WithoutWitnesses,
 }
 
@@ -85,19 +87,22 @@ impl Cluster {
         let positions = Vec::from_iter(voters.iter().map(|voter| voter.to_witness()));
         let witnesses =
             try_join_all(voters.iter().map(|voter| self.reach_witnesses(voter, policy)));
-        let ((), results) = try_join(self.store_on_voters(&positions), witnesses).await?;
-        Ok(if results.contains(&false) {
+        let (has_files, results) =
+            try_join(self.store_on_voters(&positions, policy), witnesses).await?;
+        Ok(if !has_files || results.contains(&false) {
             Certificate::WithoutWitnesses
         } else {
             Certificate::Complete
         })
     }
 
-    /// Stores the position of each of `voters` in its own witness file and on all the others.
+    /// Stores the position of each of `voters` in its own witness file and on all the others. Returns
+    /// `false` if `policy` has excused a file that cannot be written.
     pub async fn store_on_voters(
         self: &Rc<Self>,
         voters: &[Witness],
-    ) -> Result<(), CertificateError> {
+        policy: WitnessPolicy,
+    ) -> Result<bool, CertificateError> {
         let mut calls = FuturesUnordered::new();
         for &voter in voters {
             for holder in voters {
@@ -106,18 +111,38 @@ impl Cluster {
                     false => guard!("R20.other-voter"),
                 };
                 if is_needed {
-                    calls.push(self.store_position(holder.member.node_id, voter));
+                    let call = self.store_position(holder.member.node_id, voter);
+                    calls.push(async move { (voter, call.await) });
                 }
             }
         }
-        while let Some(result) = calls.next().await {
+        let mut has_files = true;
+        while let Some((voter, result)) = calls.next().await {
+            if let Err(CertificateError::Refused { voter_id, holder_id }) = result
+                && voter_id == holder_id
+                && policy == WitnessPolicy::IfResponsive
+                && guard!("R20.read-without-witness-file")
+                && self.is_boot_running(voter).await
+            {
+                has_files = false;
+                continue;
+            }
             if result.is_err() && guard!("R9.relay-for-comparison") {
                 // Voters that cannot reach each other have yet to compare their latest boots.
                 voters.iter().for_each(|voter| self.start_relay(voter.member.node_id));
             }
             result?;
         }
-        Ok(())
+        Ok(has_files)
+    }
+
+    /// Returns whether `voter` is still in the boot of its position. It confirms sequence 0 of that boot
+    /// without writing its witness file, and no position of another boot.
+    async fn is_boot_running(self: &Rc<Self>, voter: Witness) -> bool {
+        let witness = Witness { position: LogPosition { sequence: 0, ..voter.position }, ..voter };
+        let history_id = self.state().history_id();
+        let request = StorePositions { history_id, positions: vec![witness] };
+        self.call_node(voter.member.node_id, &request).await.is_ok_and(|reply| reply == [true])
     }
 
     /// Returns whether a majority of the witnesses has stored the position. If they fail or are silent,

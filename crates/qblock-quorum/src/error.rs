@@ -41,12 +41,16 @@ pub enum CertificateError {
          not compared or whose vote precedes that start"
     )]
     Refused { voter_id: NodeId, holder_id: NodeId },
+    #[error("node_id={voter_id} may have restarted since the write's ballot was first sent")]
+    LaterBoot { voter_id: NodeId },
 }
 
 impl CertificateError {
     pub fn holder_id(&self) -> NodeId {
-        let (Self::Failed { holder_id, .. } | Self::Refused { holder_id, .. }) = *self;
-        holder_id
+        match *self {
+            Self::Failed { holder_id, .. } | Self::Refused { holder_id, .. } => holder_id,
+            Self::LaterBoot { voter_id } => voter_id,
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use qblock_rpc::{Connection, FlowStatus, FlowTotals};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
+use crate::position_queue::is_same_boot;
 use crate::{CallError, Cluster, NodeConnection};
 
 const RECONNECT_DELAY_STEP: Duration = Duration::from_millis(10);
@@ -22,6 +23,8 @@ const SLOW_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct NodePool {
     peers: BTreeMap<NodeId, Peer>,
     last_connection_id: u64,
+    /// Counts the boots of all nodes that votes have shown.
+    known_boot_count: u64,
     /// From the connections that have ended.
     flow_totals: FlowTotals,
     /// The advertised address and the listening address of the node in this process.
@@ -35,6 +38,8 @@ struct Peer {
     failure: Option<Failure>,
     slow_until: Option<Instant>,
     witness: Option<Witness>,
+    /// A position in the boot of the latest vote, and the `known_boot_count` before its first vote.
+    boot: Option<(Witness, u64)>,
 }
 
 struct Failure {
@@ -159,10 +164,26 @@ impl Cluster {
 
     /// Keeps `witness` if it is later than the known one. The next `Hello` presents it.
     pub(crate) fn record_voter_position(&self, witness: Witness) {
-        self.update_peer(witness.member.node_id, |peer| {
-            peer.record_witness(witness);
-            peer.slow_until = None;
-        });
+        let pool = &mut *self.nodes.borrow_mut();
+        let peer = pool.peers.entry(witness.member.node_id).or_default();
+        peer.record_witness(witness);
+        peer.slow_until = None;
+        if peer.boot.is_none_or(|(known, _)| !is_same_boot(known, witness)) {
+            peer.boot = Some((witness, pool.known_boot_count));
+            pool.known_boot_count += 1;
+        }
+    }
+
+    /// Returns how many boots the votes of all nodes have shown so far.
+    pub fn get_known_boot_count(&self) -> u64 {
+        self.nodes.borrow().known_boot_count
+    }
+
+    /// Returns whether the boot of the latest vote of `node_id` is not among the first
+    /// `known_boot_count`. It may then have begun after that count was taken.
+    pub fn has_later_boot(&self, node_id: NodeId, known_boot_count: u64) -> bool {
+        let boot = self.nodes.borrow().peers.get(&node_id).and_then(|peer| peer.boot);
+        boot.is_some_and(|(_, boot_index)| boot_index >= known_boot_count)
     }
 
     /// Closes all connections to nodes and drops their witnesses.

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use qblock_protocol::{REPLICA_COUNT, guard};
+use qblock_protocol::{NodeId, REPLICA_COUNT, guard};
 use qblock_quorum::{Certificate, CertificateError, QuorumError, WitnessPolicy};
 use tokio::time::Instant;
 
@@ -93,7 +93,23 @@ impl Round {
         None
     }
 
+    /// Returns a voter of `block_mask` whose boot may have begun after the ballots were first sent.
+    ///
+    /// Its machine may have been restored, and have lost a higher promise that a read without witnesses
+    /// has used. A ballot that is allocated after that boot is above every such promise.
+    pub fn find_restarted_voter(&self, block_mask: BlockMask) -> Option<NodeId> {
+        let known_boot_count = self.known_boot_count?;
+        let voters = self.voters.iter().filter(|voter| voter.accepted_mask & block_mask != 0);
+        voters.map(|voter| voter.member.node_id).find(|&node_id| {
+            self.context.cluster.has_later_boot(node_id, known_boot_count)
+                && guard!("R20.ballot-follows-boot")
+        })
+    }
+
     fn start_storing(&self, block_mask: BlockMask) -> Status {
+        if let Some(voter_id) = self.find_restarted_voter(block_mask) {
+            return Status::Failed(Box::new(CertificateError::LaterBoot { voter_id }));
+        }
         let voters = self.voters.iter().filter(|voter| voter.accepted_mask & block_mask != 0);
         let voters = Vec::from_iter(voters.map(|voter| self.votes.get_position(voter.member)));
         let cluster = Rc::clone(&self.context.cluster);

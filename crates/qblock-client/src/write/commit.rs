@@ -86,8 +86,8 @@ impl Round {
 
     /// Replaces this round by one for its blocks without a certificate, under the current group epoch.
     ///
-    /// After a reader's higher promise, a block keeps its version and takes the ballot of the next
-    /// sequence, which is above every round of an earlier one.
+    /// After a reader's higher promise or a voter's restart, a block keeps its version and takes the
+    /// ballot of the next sequence, which is above every round of an earlier one.
     pub fn restart_accepts(&mut self, attachment: &Attachment) -> Result<(), VolumeError> {
         self.record_commits();
         // A record in a higher layer has hidden a block that a flatten copies. That is permanent.
@@ -96,12 +96,14 @@ impl Round {
         {
             return Err(error.into());
         }
+        let has_restarted_voter = self.find_restarted_voter(self.get_full_mask()).is_some();
+        let known_boot_count = self.known_boot_count.filter(|_| !has_restarted_voter);
         let blocks = self.iter_blocks().filter(|&(index, _)| !self.is_block_complete(index));
         let blocks = blocks.map(|(index, block)| {
             let mut block = block.clone();
             let has_rejected =
                 |voter: &Voter| matches!(voter.get_refusal(index), Some(BlockError::Rejected(_)));
-            if self.voters.iter().any(has_rejected) {
+            if has_restarted_voter || self.voters.iter().any(has_rejected) {
                 block.proposal.ballot =
                     block.proposal.ballot.to_retry(attachment.allocate_version());
             }
@@ -114,6 +116,7 @@ impl Round {
         });
         // Fails under another attach epoch, where a retry could undo a later write.
         *self = Self::new(&self.context, attachment, blocks.collect(), true)?;
+        self.known_boot_count = known_boot_count;
         self.start_phase(None);
         Ok(())
     }

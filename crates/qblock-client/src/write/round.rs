@@ -28,6 +28,8 @@ pub(super) struct Round {
     pub voters: Vec<Voter>,
     pub votes: Votes<WriteReply>,
     pub certification: Certification,
+    /// The cluster's count before the first accept under any of the blocks' ballots.
+    pub known_boot_count: Option<u64>,
     /// `None` once the round sends accepts.
     stage: Option<StageRequest>,
     /// Whether an earlier round has sent accepts, so that R2 has admitted the write.
@@ -186,6 +188,7 @@ impl Round {
             context: Rc::clone(context),
             votes: Votes::new(&context.cluster, header),
             certification: Certification::default(),
+            known_boot_count: None,
             header,
             group,
             blocks,
@@ -308,6 +311,10 @@ impl Round {
         let voter = &self.voters[voter_index];
         let Some(connection) = voter.connection.clone() else { return };
         let request = self.select_request(voter);
+        if matches!(request, Request::Accept(..)) {
+            let cluster = &self.context.cluster;
+            self.known_boot_count.get_or_insert_with(|| cluster.get_known_boot_count());
+        }
         let call = VoterCall {
             context: Rc::clone(&self.context),
             header: self.header,

@@ -62,8 +62,10 @@ pub(super) async fn handle_store_positions(
             replica.log.wait_until_positions_durable().await;
         }
     };
-    if !join(sync_file, sync_journal).await.0 {
-        results.fill(false);
+    let (is_file_synced, ()) = join(sync_file, sync_journal).await;
+    let is_same_member = identity.get_member() == Some(member);
+    for (witness, result) in positions.iter().zip(&mut results) {
+        *result &= is_same_member && (is_file_synced || !is_own(witness));
     }
     results
 }

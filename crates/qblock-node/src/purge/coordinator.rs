@@ -9,6 +9,7 @@ use qblock_protocol::message::session::PushState;
 use qblock_protocol::{
     BlockKey, BlockState, GroupEntry, GroupId, REPLICA_COUNT, RecordKind, guard,
 };
+use qblock_quorum::WitnessPolicy;
 use qblock_store::Scope;
 
 use super::candidate::count_records_without_payload;
@@ -123,7 +124,7 @@ impl<'a> Coordinator<'a> {
             // Three holders are no protection here, because two of them will drop the record. Each
             // start is compared with one partner at least, so the witnesses are not needed (R20).
             if guard!("R20.purge") && !request.0.candidates.is_empty() {
-                cluster.store_on_voters(&positions).await.ok()?;
+                cluster.store_on_voters(&positions, WitnessPolicy::Required).await.ok()?;
             }
             candidates.append(&mut request.0.candidates);
         }

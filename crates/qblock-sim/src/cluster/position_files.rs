@@ -1,6 +1,6 @@
 //! The files in which a node keeps its own position, and images of its whole machine (R9).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -17,6 +17,7 @@ const SYNC_LATENCY: Duration = Duration::from_millis(1);
 #[derive(Debug, Default)]
 pub(super) struct MemoryFile {
     pub(super) record: RefCell<Vec<u8>>,
+    is_read_only: Cell<bool>,
 }
 
 impl RuntimeFile for MemoryFile {
@@ -41,6 +42,9 @@ impl WitnessFile for MemoryFile {
     fn write_record(&self, record: Vec<u8>) -> LocalBoxFuture<'_, io::Result<()>> {
         Box::pin(async {
             sleep(SYNC_LATENCY).await;
+            if self.is_read_only.get() {
+                return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+            }
             self.record.replace(record);
             Ok(())
         })
@@ -54,6 +58,11 @@ pub struct MachineImage {
 }
 
 impl Cluster {
+    /// Makes each write of the node's witness file fail, or succeed again.
+    pub fn set_witness_file_read_only(&self, name: &str, is_read_only: bool) {
+        self.get_host(name).witness_file.is_read_only.set(is_read_only);
+    }
+
     pub fn take_machine_image(&self, name: &str) -> MachineImage {
         let host = self.get_host(name);
         let witness_record = host.witness_file.record.borrow().clone();

@@ -27,6 +27,8 @@ use crate::support::{
 };
 use crate::write_back::raise_credit_window;
 
+mod incomplete;
+
 /// Shorter than any timeout after which a client continues without a reply.
 const HOLD_DURATION: Duration = Duration::from_millis(500);
 
