@@ -17,7 +17,6 @@ use crate::support::{
 
 /// Covers a heartbeat, the leader's tick and a poll.
 const ENFORCEMENT_DELAY: Duration = Duration::from_secs(3);
-const REBALANCE_DURATION: Duration = Duration::from_mins(2);
 const POOL_BYTES: u64 = 5 * STRIPE;
 
 async fn change_pool(cluster: &Cluster, command: PoolCommand) {
@@ -119,8 +118,6 @@ async fn check_usage(cluster: &Cluster) {
 
 fn check_usage_during_restarts(unpooled_stripe_count: u64, is_restart_delayed: bool) {
     run_with_full_pool(unpooled_stripe_count, async |cluster| {
-        // The estimate is inexact during the moves that the writes cause. Those of a restart count.
-        sleep(REBALANCE_DURATION).await;
         for name in cluster.list_node_names() {
             cluster.kill_process(&name);
             if is_restart_delayed {
