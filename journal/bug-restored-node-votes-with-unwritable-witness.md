@@ -31,3 +31,5 @@ the filesystem of the whole credentials directory; with only the file on a full 
 
 The credentials directory must be writable. While its filesystem is full, each batch of votes takes a rename and a directory sync.
 The link was tested only on tmpfs.
+
+Since certificates, such a node [starts and serves reads](reads-without-witnesses.md#a-witness-file-that-cannot-be-written). Only writes with two votes wait for its file.

@@ -64,12 +64,27 @@ The model refuted the first two guesses:
 - "Only what the read returned is undone." If the read ran a prepare, its second phase can outrank a write that was in flight, and which the restored A then acknowledges. Nothing that had a complete certificate before the restore is lost.
 
 No protocol can avoid the undone read. After the restore, A, the third member and the witnesses hold the same bytes as after a plain reboot without any read. That reboot must not wait for a dead node, and the read must not wait for the witnesses.
-The loss of the write in flight comes from the prepare, and has not been shown to be unavoidable. The abort of a change is not modelled. Under the same three conditions, the change could also be activated.
+[A later rule](reads-without-witnesses.md) saves the write in flight; that page also has two cases that remain open.
 
 ## Cost
 
-A write now awaits the slowest of three members. In the simulator, the p99 of 4 KiB writes beside a saturating writer is 13 to 15 ms, against 6 ms alone and a limit of 12 ms.
-That test had acknowledged on the second vote, as no real gateway did. Waiting 24 ms instead of 2 ms for the third vote gave 12 to 17 ms, so the stored positions are not the cause.
-`keeps_tail_latency_of_light_volume_beside_large_writer` keeps the limit as an expected failure.
+A write now awaits the slowest of three members. In the simulator, that raised the p99 of 4 KiB writes beside a saturating writer to 13 to 15 ms, against 6 ms alone and a limit of 12 ms.
+That test had acknowledged on the second vote, as no real gateway did.
 
-`THIRD_VOTE_DELAY` (2 to 25 ms) has not been tuned.
+The cause is the node's window for a heavy volume. Each node raises it until a light request is delayed, in about one interval of 25. The second vote hid one member's probe, and the third vote meets the probes of all three.
+The priority of third copies was not varied: a light volume's requests bypass the windows. Each setting has six runs of 2 s, three with one gateway and three with two.
+
+| Option | Light p99, ms | Longest, ms | Heavy volume, MiB/s |
+| --- | --- | --- | --- |
+| Before: the window grows by 1/64 per interval, from 512 KiB | 11 to 15 | 23 | 62 to 64 |
+| `THIRD_VOTE_DELAY` of 0 | 11 to 14 | 16 | 62 to 64 |
+| `THIRD_VOTE_DELAY` of 24 ms | 11 to 14 | 23 | 63 to 64 |
+| Smallest window of 384 KiB | 10 to 11 | 13 | 52 |
+| Smallest window of 256 KiB | 10 to 11 | 12 | 51 |
+| Smallest window of 128 KiB | 9 to 10 | 12 | 37 to 42 |
+| Growth by 1/192 only in intervals with a light request | 11 to 13 | 16 | 62 to 64 |
+| **Growth by 1/192** | 11 to 12 | 12 | 62 to 64 |
+| Growth by 1/256, 1/512 or 1/1000 | 11 to 12 | 12 | 62 to 65 |
+
+The chosen row has no margin to the limit, but costs no throughput. After the light volumes stop, the window takes three times as long to recover: it doubles in 2.7 s instead of 0.9 s.
+None of this was measured on real disks, and `THIRD_VOTE_DELAY` (2 to 25 ms) has not been tuned there.

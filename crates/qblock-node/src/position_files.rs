@@ -132,13 +132,12 @@ impl PositionFiles {
 
     /// Replaces what the files have from earlier starts. A node whose witness file cannot be written
     /// starts all the same, because reads need it.
-    pub async fn start_writing(&self) -> Result<(), NodeError> {
+    pub async fn start_writing(&self) {
         self.is_writable.set(true);
         self.update_runtime_file();
         if let Some(file) = &self.witness_file {
             self.write_witness_file(&**file).await.ok();
         }
-        Ok(())
     }
 
     /// Must precede each reply that reports durable state.

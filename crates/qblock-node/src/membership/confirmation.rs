@@ -39,7 +39,8 @@ pub(crate) async fn check_position_files(
     {
         confirm_for_operator(replica);
     }
-    files.start_writing().await
+    files.start_writing().await;
+    Ok(())
 }
 
 pub(super) async fn handle_confirm_start(replica: &Replica, request: ConfirmStart) -> bool {
