@@ -29,3 +29,11 @@ is an expected failure. Removing it needs a counter for each volume and group in
 
 `pools::measures_exact_usage_while_nodes_restart_and_leader_changes` and `pools::measures_exact_usage_beside_other_data_during_rolling_restart` in the simulator, and the unit test in `inspect/pool_usage.rs`, which replaces those of the extrapolation.
 The tester's three runs on real processes passed with the fix, and reported 90 MiB where they print it.
+
+## A group that has just moved
+
+The rolling restart's test later measured 5,592,405 bytes for 5,242,880, during a rebalancing move. That looked like an extrapolation, but the excess is exactly a third of the moved stripe.
+The heartbeats showed that the joining node had reported the group under its new replica set, and 350 ms passed before the leaving node's next report. Four nodes counted a third each.
+
+In a cluster with pools, a node now sends its heartbeat as soon as one of its groups has other members or is released. The error lasts for the spread of those four messages instead of up to a heartbeat interval.
+It is not gone: that needs a pool's slots for each group, like the error of a joining node's copies. Rejected by reasoning: no measurement after a move, which would stop all of them in a large cluster.
