@@ -233,4 +233,4 @@ They come from 201,000 schedules. The seeds repeat these failures only up to 410
 | 2140014300 | A node voted without a record | [A bug of the recovery](bug-restored-files-lose-record.md) |
 | 340058282 | A node lacked a record without evidence | It had been removed by force, and was then restored and started while the controllers were down. It sent no vote. [An undetected rollback](confirming-a-start.md#seed-340058282) |
 | 340050581 | A node kept one row too few for a key that it had missed (R16) | During a drain and a flatten. Its table was nearly empty, and no request failed. Not diagnosed |
-| 340056601 | The open of a snapshot failed with `NameUnconfirmed` after 2 s | It followed a leader change, a revert and outages of two nodes. Not diagnosed |
+| 340056601 | The open of a snapshot failed with `NameUnconfirmed` after 2 s | Its volume was deleted by force during the open, so an error was right. The check expected `NotFound`, because every controller ran. Why the new leader did not answer in time is not known |

@@ -133,7 +133,7 @@ const FAULT_ACTIONS: &[(Action, u32)] = &[
 #[rustfmt::skip]
 const BASE_SEQUENCES: &[&[(Action, usize, usize)]] = {
     use Action::{
-        AbandonConnection, BlockControllers, CloseAtProxy, FinishMigration, KillGuest,
+        AbandonConnection, BlockControllers, CloseAtProxy, FinishMigration, InspectExport, KillGuest,
         PauseGateway, Read, RebuildControllers, RemoveFaults, ReplaceVolume, RestartGateway, ResumeConnection, Revert,
         ShutDownGuest, StartMigration, StartQemu, Unlock, Write, WriteIntoStall,
     };
@@ -196,6 +196,11 @@ const BASE_SEQUENCES: &[&[(Action, usize, usize)]] = {
         &[
             (StartQemu, 0, 0), (Write, 0, 0), (BlockControllers, 0, 1), (StartQemu, 1, 1),
             (Read, 1, 0), (Write, 0, 0), (ShutDownGuest, 0, 0), (RemoveFaults, 0, 0), (Write, 1, 0),
+        ],
+        // Other clients come and go while an idle guest has no connection.
+        &[
+            (StartQemu, 0, 0), (Write, 0, 0), (RestartGateway, 0, 0), (InspectExport, 0, 0),
+            (StartQemu, 1, 1), (Write, 1, 0), (ShutDownGuest, 1, 0), (InspectExport, 0, 0),
         ],
         // A failover interrupts a migration.
         &[
