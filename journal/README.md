@@ -19,6 +19,7 @@ The files whose names start with `bug-` describe single bugs, and are not listed
 ## Rollbacks, rebuilds and restores
 
 - [certificates](certificates.md): A decision needs three votes, or two with stored positions (R20).
+- [reads-without-witnesses](reads-without-witnesses.md): What a read may do while the witnesses are unreachable.
 - [confirming-a-start](confirming-a-start.md): When a restarted or rebooted node may vote (R9).
 - [rollback-witnesses](rollback-witnesses.md): A timed wait for gateways and partners that hold a node's position. **Replaced** by [confirming-a-start](confirming-a-start.md) and [certificates](certificates.md).
 - [losses](losses.md): Doubtful blocks give `EIO` after a group's rebuild (R21).
