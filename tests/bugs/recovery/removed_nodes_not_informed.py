@@ -19,6 +19,7 @@ from local_cluster import (
     print_progress,
     read_generations,
     run_scenario,
+    wait_until,
     write_generation,
 )
 from outdated_gateway import check_outdated_gateway
@@ -70,6 +71,10 @@ def run_test():
         time.sleep(2)
         running_nodes = [f"node-{index}" for index in range(13) if cluster.get_pid(f"node-{index}")]
         print_progress("running:", running_nodes)
+        # After an upgrade they also wait for their third member, so the read alone would not show this.
+        logs = [cluster.directory / name / "log" for name in REMOVED_NODES]
+        if not wait_until(lambda: all("removed" in log.read_text() for log in logs), 30):
+            return "a removed node has not learned of its removal"
         return check_outdated_gateway(cluster, [*CONTROLLERS, *stopped_nodes])
 
 
