@@ -140,27 +140,32 @@ fn replaces_surplus_copy_with_valid_checksums_and_other_content_before_activatio
     });
 }
 
+/// A power loss keeps a random subset of the writes in flight, so one seed can hide a missing sync.
 #[test]
 fn syncs_last_pass_before_proposing_activation() {
-    Cluster::run(ClusterOptions::default(), async |cluster| {
-        let (roles, network) = (create_volume_and_assign_roles(&cluster).await, cluster.network());
-        write_block(&cluster, 0).await;
-        let held_change = network.add_rule(RuleAction::Hold, Message::is_request::<BeginChanges>);
-        let copied = network.wait_for_message(Message::is_request::<BeginChanges>);
-        drain_node(&cluster, &roles.leaving).await;
-        copied.await;
-        write_block(&cluster, 1).await;
-        let latency = Duration::from_millis(50);
-        cluster.get_disk(&roles.joining).set_latency(latency..=latency);
-        network.remove_rule(held_change);
+    for seed in 0..16 {
+        Cluster::run(ClusterOptions { seed, ..ClusterOptions::default() }, async |cluster| {
+            let (roles, network) =
+                (create_volume_and_assign_roles(&cluster).await, cluster.network());
+            write_block(&cluster, 0).await;
+            let held_change =
+                network.add_rule(RuleAction::Hold, Message::is_request::<BeginChanges>);
+            let copied = network.wait_for_message(Message::is_request::<BeginChanges>);
+            drain_node(&cluster, &roles.leaving).await;
+            copied.await;
+            write_block(&cluster, 1).await;
+            let latency = Duration::from_millis(50);
+            cluster.get_disk(&roles.joining).set_latency(latency..=latency);
+            network.remove_rule(held_change);
 
-        network.wait_for_message(Message::is_request::<VoteOnChanges>).await;
-        cluster.cut_power(&roles.joining);
+            network.wait_for_message(Message::is_request::<VoteOnChanges>).await;
+            cluster.cut_power(&roles.joining);
 
-        cluster.start_process(&roles.joining);
-        wait_until_true(|| cluster.get_node(&roles.joining).is_some()).await;
-        assert_eq!(list_states(&cluster, &roles.joining).len(), 2);
-    });
+            cluster.start_process(&roles.joining);
+            wait_until_true(|| cluster.get_node(&roles.joining).is_some()).await;
+            assert_eq!(list_states(&cluster, &roles.joining).len(), 2);
+        });
+    }
 }
 
 /// Blocks that wait for the receiver's disk would delay all writes to that node.

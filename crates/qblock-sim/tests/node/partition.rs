@@ -1,12 +1,15 @@
 //! Promise 3 while members cannot reach each other or the controllers.
 
 use std::cell::Cell;
+use std::mem;
+use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_client::admin::AdminError;
+use qblock_protocol::message::block::{Accept, Prepare, Read};
 use qblock_protocol::message::change::VoteOnChanges;
 use qblock_protocol::message::control::{Heartbeat, NodeCommand, VolumeCommand};
-use qblock_protocol::message::session::{PushState, StoreFence};
+use qblock_protocol::message::session::{PushSignedState, PushState, StoreFence};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
@@ -137,6 +140,50 @@ fn reads_and_writes_after_snapshot_deletion_that_no_node_has_received() {
         assert!(matches!(result, Err(AdminError::DeletionPending)), "result={result:?}");
         cluster.kill_process(WRITER);
         cluster.start_process(WRITER);
+
+        let write_result = cluster.write(WRITER, VOLUME, 16..17).await;
+        let read_result = cluster.read(WRITER, VOLUME, 0..1).await;
+
+        assert_eq!(read_result.unwrap(), [value]);
+        write_result.unwrap();
+    });
+}
+
+fn is_block_request(message: &Message) -> bool {
+    message.is_request::<Read>()
+        || message.is_request::<Prepare>()
+        || message.is_request::<Accept>()
+}
+
+/// The second revision of the deletion (R22) is the one that permits a drop.
+#[test]
+fn reads_and_writes_after_snapshot_deletion_of_which_nodes_have_only_the_intent() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        let value = create_written_volume(&cluster).await;
+        create_snapshot(&cluster).await;
+        sleep(Duration::from_secs(5)).await;
+        let (observed, mut is_separated) = (Rc::downgrade(&cluster), false);
+        cluster.controller_log().add_state_observer(move |state| {
+            if state.find_volume(VOLUME).is_some_and(|volume| {
+                volume.snapshots.is_empty() && volume.deletion_intents.is_empty()
+            }) && !mem::replace(&mut is_separated, true)
+                && let Some(cluster) = observed.upgrade()
+            {
+                separate_nodes_from_controllers(&cluster);
+            }
+        });
+        let command = VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() };
+        cluster.administer_volume(VOLUME, command).await.unwrap();
+        cluster.kill_process(WRITER);
+        cluster.start_process(WRITER);
+        // The pushes of the claim (W2) and of the takeover (W8) would carry the entry too.
+        let has_sent_block_request = Cell::new(false);
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            has_sent_block_request.update(|has_sent| {
+                has_sent || (message.is_from(WRITER) && is_block_request(message))
+            });
+            message.is_request::<PushSignedState>() && !has_sent_block_request.get()
+        });
 
         let write_result = cluster.write(WRITER, VOLUME, 16..17).await;
         let read_result = cluster.read(WRITER, VOLUME, 0..1).await;
