@@ -365,9 +365,7 @@ fn votes_after_power_loss_in_two_stages_with_dead_member_and_no_operator() {
     });
 }
 
-/// An open bug: see `journal/certificates.md`.
 #[test]
-#[should_panic(expected = "have copy_count=0 of committed")]
 fn keeps_write_in_flight_during_resolution_without_witnesses_and_restore() {
     Cluster::run(create_options(9), async |cluster| {
         let Members { subject, holder, third, image, .. } = write_first_value(&cluster).await;
