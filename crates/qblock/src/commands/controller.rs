@@ -74,7 +74,7 @@ pub struct RunOptions {
 
 #[derive(Args)]
 pub struct RebuildFlags {
-    /// Confirm that all volumes are detached, which fails the writes that are in flight
+    /// Confirm that every writer is fenced, which fails the writes that are in flight
     #[arg(long)]
     yes: bool,
     /// Give up what these absent or emptied nodes stored, and remove and revoke the absent ones. Volumes,

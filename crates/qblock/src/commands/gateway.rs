@@ -39,7 +39,7 @@ pub enum Command {
     Run(RunOptions),
     /// List the gateways, with their state and version
     List,
-    /// Revoke a gateway's certificate. Other gateways can then take over its volumes
+    /// Revoke a gateway's certificate. Its claims end; move its attached volumes with `volume attach --force`
     Remove {
         #[arg(value_parser = parse_label)]
         name: String,

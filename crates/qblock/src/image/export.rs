@@ -23,7 +23,7 @@ use crate::units::{format_size, parse_name};
 
 #[derive(clap::Args)]
 pub struct ExportOptions {
-    /// A volume that is attached is exported through a temporary snapshot
+    /// A volume that has a writer is exported through a temporary snapshot
     #[arg(value_name = "NAME[@SNAPSHOT]", value_parser = parse_name)]
     name: String,
     /// The raw image to create, or - for standard output
