@@ -18,6 +18,12 @@ limit at 15/16 between two computations, after which nothing changes any more.
 | The controllers use the actual size | Attachments, which must not be refused, could then exceed a node's space |
 | The controllers tell the nodes how much to allocate | One more message, for a value that each node can compute |
 
+## Cost
+
+Nodes allocate their journal files earlier, for writers that the volumes may never have. With 201 volumes, a simulated node of 300 slots has two files of 100 KiB beside its areas of 64 KiB,
+and keeps 296 slots. The first guess, that the record table had not shrunk after a purge, was wrong: it returned from 1,440 rows to its base of 888.
+`clones::regains_initial_capacity_after_discards_of_200_clones` expects 300 slots, and is an expected failure.
+
 ## Test
 
 `catalog_size::accepts_volumes_until_catalog_reaches_sixteenth_of_quota` in the simulator.
