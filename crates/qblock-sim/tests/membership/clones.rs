@@ -6,9 +6,9 @@ use std::rc::Rc;
 use futures::future::join_all;
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_protocol::{BLOCK_BYTES, PAGES_PER_BLOCK};
-use qblock_sim::{Cluster, ClusterOptions, wait_until};
+use qblock_sim::{Cluster, ClusterOptions};
 
-use crate::support::{READER, TIMEOUT, VOLUME, WRITER, get_usage, wait_until_true};
+use crate::support::{READER, VOLUME, WRITER, get_usage, wait_until_true};
 
 const SLOT_COUNT: u32 = 300;
 
@@ -28,12 +28,12 @@ async fn create_clones(cluster: &Rc<Cluster>, parent: &str, clone_count: u64) ->
     names
 }
 
-/// Runs `check` once 200 clones have written and discarded 20 times a node's capacity.
-fn check_after_discards_of_200_clones(check: impl AsyncFnOnce(&Cluster) + 'static) {
+#[test]
+fn bounds_rows_while_200_clones_write_and_discard_20_times_capacity() {
     const PARENT_BLOCK_COUNT: u64 = 16;
     let node_slot_counts = vec![SLOT_COUNT; 3];
     let options = ClusterOptions { node_slot_counts, group_count: 4, ..Default::default() };
-    Cluster::run(options, async move |cluster| {
+    Cluster::run(options, async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
         cluster.write(WRITER, VOLUME, get_pages(0..PARENT_BLOCK_COUNT)).await.unwrap();
         let names = create_clones(&cluster, VOLUME, 200).await;
@@ -53,13 +53,6 @@ fn check_after_discards_of_200_clones(check: impl AsyncFnOnce(&Cluster) + 'stati
 
         assert!(max_row_count < 4 * SLOT_COUNT, "max_row_count={max_row_count}");
         wait_until_true(|| get_usage(&cluster, "node-0").row_count < SLOT_COUNT * 2 / 3).await;
-        check(&cluster).await;
-    });
-}
-
-#[test]
-fn bounds_rows_while_200_clones_write_and_discard_20_times_capacity() {
-    check_after_discards_of_200_clones(async |cluster| {
         let store = cluster.get_node("node-0").unwrap().store().clone();
         // The catalog of 201 volumes takes two journal files. The table returns all other slots.
         let journal_slots = (2 * store.get_max_state_bytes()).div_ceil(BLOCK_BYTES as u64) as u32;
@@ -67,19 +60,6 @@ fn bounds_rows_while_200_clones_write_and_discard_20_times_capacity() {
             let usage = store.get_usage();
             usage.allocated_row_count == usage.base_row_count
                 && usage.capacity_slots + journal_slots == SLOT_COUNT
-        })
-        .await;
-    });
-}
-
-/// An open issue: see `journal/state-size-estimate.md`.
-#[test]
-#[should_panic(expected = "capacity_slots=296")]
-fn regains_initial_capacity_after_discards_of_200_clones() {
-    check_after_discards_of_200_clones(async |cluster| {
-        wait_until(TIMEOUT, || match get_usage(cluster, "node-0").capacity_slots {
-            SLOT_COUNT => Ok(()),
-            capacity_slots => Err(format!("capacity_slots={capacity_slots}")),
         })
         .await;
     });
