@@ -20,6 +20,13 @@ def open_volume():
     return handle
 
 
+def wait_for_approval(cluster, timeout_seconds=60):
+    deadline = time.monotonic() + timeout_seconds
+    while (check := cluster.run_qblock("maintenance", "check", "--host", "node-0", check=False)).returncode:
+        assert time.monotonic() < deadline, f"the check fails without a fault: {check.stderr}"
+        time.sleep(0.5)
+
+
 def check_product(is_control):
     is_admin = "--admin" in sys.argv
     is_restarted = not is_control and not is_admin
@@ -31,6 +38,7 @@ def check_product(is_control):
             cluster.wait_until_healthy()
         handle = open_volume()
         handle.pwrite(b"x" * 4096, 0)
+        wait_for_approval(cluster)
         time.sleep(2)
         if is_restarted:
             cluster.stop_process("gateway-0", signal.SIGTERM)

@@ -158,11 +158,16 @@ impl Leader {
         CheckLinks { max_age }: CheckLinks,
     ) -> HandlerResult<LinkStatus> {
         let machine = self.borrow_machine();
-        let user_names: BTreeSet<_> =
-            machine.cluster().iter_volumes().flat_map(|volume| volume.iter_user_names()).collect();
-        let serving_gateway_names = machine
-            .iter_gateway_names()
-            .filter(|name| user_names.contains(name))
+        let state = machine.cluster();
+        // The gateway table is no filter: it omits a gateway with an administrator's certificate, and a
+        // stopped gateway can restart and serve without reaching the leader.
+        let names = state.iter_volumes().flat_map(|volume| {
+            let claims = volume.claims.iter().filter(|it| it.is_gateway && it.state.is_active());
+            (volume.attachments.iter().flat_map(|it| volume.iter_gateway_names(it)))
+                .chain(claims.map(|claim| &claim.owner.name))
+        });
+        let serving_gateway_names = names
+            .filter(|name| !state.revocations().contains(Role::Gateway, name))
             .cloned()
             .collect();
         let mut status = LinkStatus { serving_gateway_names, ..LinkStatus::default() };

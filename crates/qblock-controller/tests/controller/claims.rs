@@ -9,6 +9,7 @@ use qblock_protocol::message::control::{
     AdminCommand, Administer, ClaimStatus, Connections, ControlError, DeclineRelease, HolderAction,
     HolderRequest, PollSession, ProcessReport, ReportConnections, ReportProcess, VolumeCommand,
 };
+use qblock_protocol::message::link::CheckLinks;
 use qblock_protocol::{AttachmentId, ClaimState, Revision, Role, VolumeId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -236,6 +237,28 @@ async fn refuses_deletion_for_silent_gateway_but_not_for_stopped_one() {
         RunningSession::start(cluster.create_session("gateway-1", 2)).await.stop_cleanly().await;
 
         cluster.change_volume("disk", DELETE).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lists_stopped_gateway_with_claim_or_attachment_as_serving_until_its_removal() {
+    run_test(async {
+        let (cluster, volume_id, first, second) = start_cluster().await;
+        let fetch_serving_names = async || {
+            let status = cluster.0.call_leader(&CheckLinks { max_age: Duration::ZERO }).await;
+            Vec::from_iter(status.unwrap().serving_gateway_names)
+        };
+        attach_by_id(&cluster, "gateway-0", false).await.unwrap();
+        second.open_bare_name(volume_id).await;
+
+        first.stop_cleanly().await;
+        second.stop_cleanly().await;
+
+        assert_eq!(fetch_serving_names().await, ["gateway-0", "gateway-1"]);
+        let removal = AdminCommand::Revoke { role: Role::Gateway, name: "gateway-0".into() };
+        cluster.run_command(removal).await.unwrap();
+        assert_eq!(fetch_serving_names().await, ["gateway-1"]);
     })
     .await;
 }

@@ -110,11 +110,15 @@ async fn print_gateway_list(options: &GlobalOptions) -> Result<()> {
     })
 }
 
+pub(super) fn format_admin_gateway_name(certificate_name: &str, host_name: &str) -> String {
+    format!("{certificate_name}.{host_name}")
+}
+
 /// The gateways of one name share their claims, and an administrator's certificate can be on many machines.
 fn select_gateway_name(directory: &ClusterDirectory) -> String {
     match directory.certificate().identity.role {
         Role::Gateway => directory.name().into(),
-        _ => format!("{}.{}", directory.name(), read_host_name()),
+        _ => format_admin_gateway_name(directory.name(), &read_host_name()),
     }
 }
 

@@ -10,6 +10,8 @@ use qblock_protocol::message::control::{HoldScope, ProcessStatus};
 use qblock_protocol::message::link::{CheckLinks, LinkStatus, ProcessName};
 use tokio::time::{Instant, sleep};
 
+use super::gateway::format_admin_gateway_name;
+
 /// Exceeds two rounds of probes that time out, and the time after which a gateway counts as down.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -108,7 +110,7 @@ pub(super) async fn probe_all_links(admin: &Admin, voters: &Voters) -> Result<Fa
             .map(|it| (it.role, it.name.clone()));
         let pending = controllers.chain(running).find(|it| !links.failed_targets.contains_key(it));
         let Some((role, name)) = pending else {
-            check_silent_gateways(admin, &links, &gateways).await?;
+            check_silent_gateways(&links, &gateways)?;
             return Ok(links.failed_targets);
         };
         ensure!(
@@ -120,27 +122,20 @@ pub(super) async fn probe_all_links(admin: &Admin, voters: &Voters) -> Result<Fa
 }
 
 /// A gateway that is cut off from the leader still serves its guests, over unknown links.
-async fn check_silent_gateways(
-    admin: &Admin,
-    links: &LinkStatus,
-    gateways: &[ProcessStatus],
-) -> Result<()> {
-    let user_names = BTreeSet::from_iter(
-        admin.fetch_state().await?.iter_volumes().flat_map(|it| it.iter_user_names()).cloned(),
-    );
-    let source_names = BTreeSet::from_iter(
-        links
-            .failed_targets
-            .keys()
-            .filter_map(|(role, name)| (*role != Role::Controller).then_some(name)),
-    );
-    let mut serving_names = (gateways.iter().map(|gateway| &gateway.name))
-        .filter(|&name| user_names.contains(name))
-        .chain(&links.serving_gateway_names);
-    if let Some(name) = serving_names.find(|name| !source_names.contains(name)) {
+fn check_silent_gateways(links: &LinkStatus, gateways: &[ProcessStatus]) -> Result<()> {
+    // The leader keeps one result per certificate, so it covers at most one gateway name.
+    let reporting_names: BTreeSet<_> = (links.failed_targets.keys())
+        .filter_map(|(role, name)| match role {
+            Role::Gateway => Some(name.clone()),
+            _ => (gateways.iter().find(|it| (it.role, &it.name) == (*role, name)))
+                .map(|it| format_admin_gateway_name(name, &it.report.host)),
+        })
+        .collect();
+    if let Some(name) = links.serving_gateway_names.difference(&reporting_names).next() {
         bail!(
             "gateway {name:?} has open volumes and does not report which nodes it reaches; start or \
-             reconnect it, or run `qblock volume unlock` or `qblock gateway remove` if its guests have ended"
+             reconnect it with a certificate that no other gateway uses, or run `qblock volume detach`, \
+             `qblock volume unlock` or `qblock gateway remove` if its guests have ended"
         );
     }
     Ok(())
