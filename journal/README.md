@@ -3,7 +3,7 @@
 Each entry records one design decision, measurement or review: the problem, the options, and what failed. It describes the code of its time;
 [docs/](../docs) describes the present one. **Replaced** marks an entry whose mechanism no longer exists, and **partly replaced** names the part that does not.
 
-The files whose names start with `bug-` describe single bugs, and are not listed. [The known issues](../docs/known-issues.md) link to the open ones.
+The files in [bugs/](bugs) describe single bugs, and are not listed. [The known issues](../docs/known-issues.md) link to the open ones.
 
 ## Block protocol
 

@@ -19,7 +19,7 @@ A test overwrites each used page in turn, and opens a copy of the file afterward
 
 ## Restarts
 
-Restarted controllers [waited for two members of every group](bug-rolled-back-controllers-reuse-volume-id.md), because all of them might have been restored. They now use the nodes' rule: each writes its
+Restarted controllers [waited for two members of every group](bugs/rolled-back-controllers-reuse-volume-id.md), because all of them might have been restored. They now use the nodes' rule: each writes its
 position to tmpfs after every transaction, and a database that contains that position inherits the confirmation. Every committed entry is on a majority, so a majority of such databases has it.
 
 A database that lacks the position is only unconfirmed, and is not discarded. The nodes then decide, as before.

@@ -21,7 +21,7 @@ A one-time bootstrap flag was rejected: it stays in service files, and does noth
 restored from one snapshot. Empty controllers may form a group, but issue no volume identifier until the
 groups are placed. A heartbeat with a revision that the log has not issued stops all service. That
 comparison is made in the log, because a deposed leader sees later revisions legitimately. A new leader
-commits nothing until [its state is confirmed](bug-rolled-back-controllers-reuse-volume-id.md), so that it does not
+commits nothing until [its state is confirmed](bugs/rolled-back-controllers-reuse-volume-id.md), so that it does not
 reissue the revisions first.
 
 At first a heartbeat carried only the revision up to which the node's state was complete, and two heartbeats
@@ -46,8 +46,8 @@ by reasoning.
 | Give the result only to the controllers | They are lost again before a heartbeat, after one attach | The nodes store it first |
 | Keep the current holders attached | An unknown later holder's pending record outranks their writes | Every volume is detached uncleanly, which can fail writes in flight |
 
-The leader [enforces the margin](bug-unbounded-revisions.md). Restoring a backup verbatim would reuse everything issued since,
-so a backup is only one more copy in the same merge, [unless it conflicts](bug-restore-of-old-backup-deletes-volume.md).
+The leader [enforces the margin](bugs/unbounded-revisions.md). Restoring a backup verbatim would reuse everything issued since,
+so a backup is only one more copy in the same merge, [unless it conflicts](bugs/restore-of-old-backup-deletes-volume.md).
 
 ## A full filesystem
 

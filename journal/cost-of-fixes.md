@@ -20,7 +20,7 @@ Two of the three healthy runs missed the p99 of 5 ms at this rate. The main figu
 searched, but must be far below the 151 MB/s of 0.2.0 on this hardware.
 
 The fixes were not measured one by one. The added requests fit the sync of the
-[witness file](bug-restored-node-votes-without-witnesses.md), which here shares the one disk with all stores.
+[witness file](bugs/restored-node-votes-without-witnesses.md), which here shares the one disk with all stores.
 
 ## With the gateways' witness table
 

@@ -7,7 +7,7 @@ tests shared, at load averages of 20 to 700.
 
 | Case | Failures | Cause | Change |
 | --- | --- | --- | --- |
-| `status_ok_after_pause.py` | 7 of 8 at a load of 450 or more | [A product bug](bug-status-ok-after-pause.md#groups-without-entries) | Fixed; then 0 of 12 on a saturated machine |
+| `status_ok_after_pause.py` | 7 of 8 at a load of 450 or more | [A product bug](bugs/status-ok-after-pause.md#groups-without-entries) | Fixed; then 0 of 12 on a saturated machine |
 | `rebuild_forgets_guest_of_restarted_gateway.py --upgrade --rebuild` | Its bug did not show in 4 of 5 | Not diagnosed; the gateway reported the volume as open | `is_intermittent` |
 | `mtu_black_hole_node_stays_up.py` | 1 of 12; others used up to 90% of the limit | Its 75 s included the copying, whose duration is no promise | The 75 s end when the node is `dead`, and the copying has 300 s. 965defd still fails |
 | Three scripts with large catalogs, and `tombstone_groups_never_relocate.py` | Killed at 600 s in one CI run, at a load of up to 700 | See below | See below |

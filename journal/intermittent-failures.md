@@ -97,7 +97,7 @@ up to 180 s, until a sector has been lost. The seed, the earlier steps and the a
 ## Three bug scripts on a saturated machine
 
 At ef20b09, with a load average of 150 to 200, `reader_misses_new_holder.py` rejected its own pause of 2.4 s, 22 of the 60 trims of `concurrent_clone_trims_refused.py`
-exceeded their client's timeout, and [a snapshot timed out](bug-trim-hangs-after-snapshot-deletion.md). Contending large trims run one at a time, so slowness is
+exceeded their client's timeout, and [a snapshot timed out](bugs/trim-hangs-after-snapshot-deletion.md). Contending large trims run one at a time, so slowness is
 the probable cause of the second; a hang was not ruled out. The three now run after the other scripts, with unchanged limits.
 
 Later in that run, `moved_to_btrfs_stops_when_full.py` timed out in its setup, and `journal_snapshot_stops_full_nodes.py` and `simultaneous_state_refetch.py` reached

@@ -79,5 +79,5 @@ A model-run test by another author found three faults. None was in the read rule
 ## Removed nodes behind a partition
 
 `node remove --force` cannot reach a partitioned node. Two such members of a group, and a gateway with their old map, still answer reads with the old content while they reach no process that knows
-of the removal. [Two executions](bug-removed-nodes-not-informed.md#what-remains) give those three the same inputs, and promises 2 and 3 require different replies. A loss changes nothing there, because only the rebuilt
+of the removal. [Two executions](bugs/removed-nodes-not-informed.md#what-remains) give those three the same inputs, and promises 2 and 3 require different replies. A loss changes nothing there, because only the rebuilt
 group's members carry it. So `--force` stays the operator's statement that the node has stopped for good.

@@ -35,7 +35,7 @@ A node also keeps a slot for each payload that it has missed.
 With seven nodes of 192 MiB, one wiped and 16 writers, all 512 groups had three members again, and all nodes were 96.5% full.
 
 In the first three seconds after a removal, the node still counts as one that may return. A cluster that fills in that time
-can lack the space. For the grace period, see [this bug](bug-no-space-for-missing-copies.md).
+can lack the space. For the grace period, see [this bug](bugs/no-space-for-missing-copies.md).
 
 ## A full node's last resort
 

@@ -19,7 +19,7 @@ whenever a node is down or the leader changes.
 
 "New block" first meant "not in the head layer". After a snapshot's deletion or a flatten, most of a volume is in a lower
 layer, and overwriting it frees as much as it takes. A gateway whose pool is full therefore reads the records, and admits
-the write if no snapshot sees them. A discard is checked like a write, because [a partial one can store a block](bug-partial-trim-exceeds-pool-quota.md).
+the write if no snapshot sees them. A discard is checked like a write, because [a partial one can store a block](bugs/partial-trim-exceeds-pool-quota.md).
 
 ## What snapshots cost
 

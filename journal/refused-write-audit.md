@@ -19,12 +19,12 @@ the writer by force, and read without each node in turn.
 
 | Known issue | Verdict | Test |
 | --- | --- | --- |
-| [A large trim gets `ENOSPC` with a node down](bug-discard-half-applied-with-node-down.md) | Changes nothing | `hides_*_after_snapshot_deletion_*`, `hides_*_for_shared_blocks_*` |
-| [A large trim waits for rows after a snapshot](bug-trim-hangs-after-snapshot-deletion.md) | Could end with `EPERM`, half applied. Fixed; the wait remains | `reports_large_discard_as_indeterminate_*` |
-| [A full node lacks copies](bug-small-write-half-applied.md) | Changes nothing, also after a member has persisted the payload | `hides_*_lacks_copies_*`, `hides_refused_write_whose_payload_*` |
-| [A full node is down](bug-stopped-full-node-admits-new-blocks.md) | Changes nothing | `hides_*_without_replacement_is_down` |
-| [Nodes share a filesystem](bug-node-keeps-shared-free-space.md) | Changes nothing | `hides_*_free_space_of_filesystem` |
-| [Missing copies fit nowhere](bug-no-space-for-missing-copies.md) | Changes nothing | `hides_*_fit_nowhere` |
-| [A pool is measured inexactly](bug-down-node-fills-pool.md) | Changes nothing | `hides_*_pool_is_measured_inexactly` |
-| The write waits, partly visible, after a [pause](bug-silent-gateway-loses-reservations.md) or [restarts](bug-restarted-nodes-lose-reservations.md) | Never refused: it completes, or gets `EIO` after a close or a forced detach. Readers can still see a part while it waits | `reports_interrupted_write_*`, `partial_writes::completes_admitted_write_*` |
-| [Overwrites need space on a full filesystem](bug-exit-on-full-filesystem.md) | By reasoning only: the node hangs and refuses nothing | |
+| [A large trim gets `ENOSPC` with a node down](bugs/discard-half-applied-with-node-down.md) | Changes nothing | `hides_*_after_snapshot_deletion_*`, `hides_*_for_shared_blocks_*` |
+| [A large trim waits for rows after a snapshot](bugs/trim-hangs-after-snapshot-deletion.md) | Could end with `EPERM`, half applied. Fixed; the wait remains | `reports_large_discard_as_indeterminate_*` |
+| [A full node lacks copies](bugs/small-write-half-applied.md) | Changes nothing, also after a member has persisted the payload | `hides_*_lacks_copies_*`, `hides_refused_write_whose_payload_*` |
+| [A full node is down](bugs/stopped-full-node-admits-new-blocks.md) | Changes nothing | `hides_*_without_replacement_is_down` |
+| [Nodes share a filesystem](bugs/node-keeps-shared-free-space.md) | Changes nothing | `hides_*_free_space_of_filesystem` |
+| [Missing copies fit nowhere](bugs/no-space-for-missing-copies.md) | Changes nothing | `hides_*_fit_nowhere` |
+| [A pool is measured inexactly](bugs/down-node-fills-pool.md) | Changes nothing | `hides_*_pool_is_measured_inexactly` |
+| The write waits, partly visible, after a [pause](bugs/silent-gateway-loses-reservations.md) or [restarts](bugs/restarted-nodes-lose-reservations.md) | Never refused: it completes, or gets `EIO` after a close or a forced detach. Readers can still see a part while it waits | `reports_interrupted_write_*`, `partial_writes::completes_admitted_write_*` |
+| [Overwrites need space on a full filesystem](bugs/exit-on-full-filesystem.md) | By reasoning only: the node hangs and refuses nothing | |

@@ -26,7 +26,7 @@ at load averages of 40 to 700. [Earlier failures](intermittent-failures.md) have
 | `loses_nothing_in_flatten_*` | The test paused the command for 12/13 of the time, and its 180 s ended. That it was slow and had not hung is an inference | The test observes in its own process, so the pauses are short | 0 of 10 failed afterwards |
 | `finishes_repair_of_lost_rack_*` | It polled with `fsck`, which read every copy for about 90% of the time. The wait took up to 125 of 180 s | It polls `status` first, within the same timeout | No failure was seen, before or afterwards |
 | `dashboard::*` | The driver's port was a released ephemeral one | A port below that range | Found by reading only |
-| `lets_second_gateway_write_*` | `EPERM` for a write directly after another gateway's forced detach. From the code, the gateway dated it by an entry from before the detach | [The command waits for that gateway](bug-write-after-forced-detach-refused.md) | Failed in 1 of 31 runs with pauses, before the change |
+| `lets_second_gateway_write_*` | `EPERM` for a write directly after another gateway's forced detach. From the code, the gateway dated it by an entry from before the detach | [The command waits for that gateway](bugs/write-after-forced-detach-refused.md) | Failed in 1 of 31 runs with pauses, before the change |
 
 ## Random pauses
 

@@ -2,8 +2,8 @@
 
 ## Problem
 
-No process can tell a restore of all nodes from an accident. A [later disk or image](bug-later-node-undoes-cluster-restore.md) therefore replaced the restored catalog or retired intact nodes, and a
-[running client or guest](bug-restored-cluster-admits-stale-guest.md) kept working on the abandoned state. Processes already ignore another history, so the operator's command only has to start one.
+No process can tell a restore of all nodes from an accident. A [later disk or image](bugs/later-node-undoes-cluster-restore.md) therefore replaced the restored catalog or retired intact nodes, and a
+[running client or guest](bugs/restored-cluster-admits-stale-guest.md) kept working on the abandoned state. Processes already ignore another history, so the operator's command only has to start one.
 
 ## Options
 

@@ -7,8 +7,8 @@ Scripts are in `tests/bugs`.
 
 | Test | What it no longer checks | Smallest correction |
 | --- | --- | --- |
-| `failover_skips_new_attachment.py --kill-source`, also with `--hang` | That the replacement's write is acknowledged while the controllers are paused (C9). The [fix](bug-failover-skips-new-attachment.md) makes it wait, so the former script would time out. The new one resumes the controllers after 5 s | An expected failure for that wait, and a known issue |
-| `leaderless_open_cancels_transfer.py` | A transfer 8 s after the partition's end. It now also waits for up to 60 s until each gateway has polled, which avoids the [remaining window](bug-leaderless-open-cancels-transfer.md) | Remove the wait, or add a case without it |
+| `failover_skips_new_attachment.py --kill-source`, also with `--hang` | That the replacement's write is acknowledged while the controllers are paused (C9). The [fix](bugs/failover-skips-new-attachment.md) makes it wait, so the former script would time out. The new one resumes the controllers after 5 s | An expected failure for that wait, and a known issue |
+| `leaderless_open_cancels_transfer.py` | A transfer 8 s after the partition's end. It now also waits for up to 60 s until each gateway has polled, which avoids the [remaining window](bugs/leaderless-open-cancels-transfer.md) | Remove the wait, or add a case without it |
 | `second_transfer_refuses_running_guest.py` | A second transfer directly after the source's exit. It now waits until the gateway has removed that client's file | Likewise |
 | `restart_undoes_unlock.py` | A kill 1 s after the write. It now waits for up to 20 s until the flag is cleared | Wait for at most 1 s |
 | `forking_proxy_locks_reimaged_volume.py`, `inspection_through_proxy_admits_stale_guest.py`, `forking_proxy_admits_stale_guest.py` without options | Plain `socat`, which the gateway now treats differently. They run it under another name, which keeps their former code path | A `--socat` case for each; the third has one only with `--exec` |
@@ -20,7 +20,7 @@ Scripts are in `tests/bugs`.
 
 ### Corrections
 
-- The wait without a leader is [an expected failure](bug-leaderless-writer-waits.md).
+- The wait without a leader is [an expected failure](bugs/leaderless-writer-waits.md).
 - The three former sequences are intermittent expected failures: `--no-wait` for two scripts, and `--early-kill`. Each passed 8 of 8 runs.
 - The three proxy scripts also run with `--socat`, and the superblock script with `--scrub`.
 - `omitted_volume_accepts_writes.py` allows a failed write's content only after `EIO`.
@@ -45,5 +45,5 @@ For each of the 25, the journal names a change to the product. This review did n
 - The R11 mutant has the same effect at its new anchor. Its test gives the deletion to all nodes, and a new test covers one node.
 - The full-cluster check repeats only its first write, and allows `NotFound` only for another volume's identifier.
 - The fault harness, `stop_processes`, the maintenance and disconnect scripts, `tcp_reset_admits_stale_guest.py --remote` and the test of merged floors are stricter.
-- The simulator reports every close as its peer's exit, so only the scripts test [that distinction](bug-one-way-partition-closes-rust-client.md).
+- The simulator reports every close as its peer's exit, so only the scripts test [that distinction](bugs/one-way-partition-closes-rust-client.md).
 - `rebuild_forgets_guest_of_restarted_gateway.py` now pauses its guest, which is stricter. Sorting `cases.toml` changed no case.

@@ -46,7 +46,7 @@ client asks the node for its versions, and sends the updates that hold the newer
 | Clusters without TLS | There are none. The networks of the tests have signatures of their own |
 | Memory | One update can stay for a single entry. After 4 MiB of them, the session's next poll fetches the whole state, which replaces them all |
 | An update can be the whole state | One push runs per connection. The requests that wait then find nothing missing |
-| Attachments and new snapshots | They permit no drop and at first needed no signature, which allowed [invented revisions](bug-unbounded-revisions.md) |
+| Attachments and new snapshots | They permit no drop and at first needed no signature, which allowed [invented revisions](bugs/unbounded-revisions.md) |
 
 ## Cost
 

@@ -166,7 +166,7 @@ Each of the three kinds is a rollback with no reachable witness, which is outsid
 | Seeds | Failure | State |
 | --- | --- | --- |
 | 110712574 | A wrong answer: [zeros from the snapshot of a clone that was being deleted](flatten.md) | Fixed afterwards. No million ran on the fix |
-| 110327048, 110626005 | Without any fault, a first write on nodes of 34 to 78 slots ended as indeterminate. A member had refused its accept for lack of space, and the schedule's request timeout was 200 ms | Fixed afterwards: [the deadline ended writes that had their majority](bug-accept-refused-for-space.md) |
+| 110327048, 110626005 | Without any fault, a first write on nodes of 34 to 78 slots ended as indeterminate. A member had refused its accept for lack of space, and the schedule's request timeout was 200 ms | Fixed afterwards: [the deadline ended writes that had their majority](bugs/accept-refused-for-space.md) |
 
 No campaign of a million has been free of failures in this release, and each found another rare one.
 
@@ -182,7 +182,7 @@ The same faults were added to the simulator of 965defd, with that version's chec
 
 So they rarely find a bad restore; the store's random test is the denser search. A round with such a restore compares the members' copies before its overwrites.
 
-On the fixed code they found that [readers preempt each other](bug-readers-preempt-each-other.md), and these errors of the new checks:
+On the fixed code they found that [readers preempt each other](bugs/readers-preempt-each-other.md), and these errors of the new checks:
 
 | Seed | Error of the check |
 | --- | --- |
@@ -201,7 +201,7 @@ TCP would probably have retransmitted the reply; the simulated network does not.
 
 | Seed | Symptom | Diagnosis |
 | --- | --- | --- |
-| 2110002386 | A discard timed out 65 s after the faults had ended | A bug of the product: [a lost request kept its window](bug-lost-request-keeps-window.md). Fixed |
+| 2110002386 | A discard timed out 65 s after the faults had ended | A bug of the product: [a lost request kept its window](bugs/lost-request-keeps-window.md). Fixed |
 | 2110006672 | An open failed with `ClusterUnreachable` | An error of the check. Corrected |
 
 In 2110006672, all processes lost power, and a gateway restarted while every controller and registered node was still down. The schedule then added a node, which could not register.
@@ -230,7 +230,7 @@ They come from 201,000 schedules. The seeds repeat these failures only up to 410
 
 | Seed | Symptom | What is known |
 | --- | --- | --- |
-| 2140014300 | A node voted without a record | [A bug of the recovery](bug-restored-files-lose-record.md) |
+| 2140014300 | A node voted without a record | [A bug of the recovery](bugs/restored-files-lose-record.md) |
 | 340058282 | A node lacked a record without evidence | It had been removed by force, and was then restored and started while the controllers were down. It sent no vote. [An undetected rollback](confirming-a-start.md#seed-340058282) |
 | 340050581 | A node kept one row too few for a key that it had missed (R16) | During a drain and a flatten. Its table was nearly empty, and no request failed. Not diagnosed |
 | 340056601 | The open of a snapshot failed with `NameUnconfirmed` after 2 s | Its volume was deleted by force during the open, so an error was right. The check expected `NotFound`, because every controller ran. Why the new leader did not answer in time is not known |

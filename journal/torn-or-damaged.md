@@ -73,7 +73,7 @@ is then formatted and appended, exactly as in a new store, and again after each 
 later let the log borrow slots.
 
 A last frame of format 1 that fails its checksum at the upgrade is still taken as torn: its bytes hold no proof. For its
-block, see [the later fix](bug-upgrade-discards-damaged-last-write.md).
+block, see [the later fix](bugs/upgrade-discards-damaged-last-write.md).
 
 ## Checks
 

@@ -4,8 +4,8 @@
 
 Lost controllers are rebuilt from the nodes, and a rebuild undoes every revision that it finds on none of them. Three patches had each closed one consequence: nodes asked a partner before they
 dropped a deleted volume, a forced rebuild omitted volumes that a later step adopted, and a removal could be deferred. Three bugs remained, each with an expected failure: a seen deletion
-[was undone](bug-returning-node-deletes-rebuilt-volume.md) and a restored snapshot could lack blocks, an [omitted clone](bug-omitted-volume-accepts-writes.md) stayed unreadable, and a
-[deferred removal](bug-rebuild-undoes-deferred-removal.md) was undone.
+[was undone](bugs/returning-node-deletes-rebuilt-volume.md) and a restored snapshot could lack blocks, an [omitted clone](bugs/omitted-volume-accepts-writes.md) stayed unreadable, and a
+[deferred removal](bugs/rebuild-undoes-deferred-removal.md) was undone.
 
 The proposal: a deletion or revert records an intent, and takes effect once two members of one group store that intent; a rebuild completes every intent; `--abandon` replaces `--force`.
 It was not model-checked. The counterexamples below come from reasoning, and each has a test and a mutant unless noted.

@@ -342,7 +342,7 @@ fn frees_windows_of_lost_requests_while_epoch_changes_cancel_calls() {
     assert!(duration < QUORUM_TIMEOUT, "duration={duration:?}");
 }
 
-/// An open bug: see `journal/bug-lost-request-keeps-window.md`.
+/// An open bug: see `journal/bugs/lost-request-keeps-window.md`.
 #[test]
 #[should_panic(expected = "the lost requests have kept their windows")]
 fn repeats_lost_requests_after_call_timeout_while_epoch_changes_cancel_calls() {

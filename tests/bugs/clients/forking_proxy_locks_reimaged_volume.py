@@ -2,7 +2,7 @@
 """Guests reach the Unix socket through a forking proxy (socat). The gateway restarts with SIGTERM under an idle guest, which
 is then killed. The volume is reimaged: deleted and created again. A new guest starts.
 
-Expected (N7, journal/bug-forking-proxy-admits-stale-guest.md): it works, at the latest after `volume unlock`. --control: no proxy.
+Expected (N7, journal/bugs/forking-proxy-admits-stale-guest.md): it works, at the latest after `volume unlock`. --control: no proxy.
 --socat: the gateway knows the proxy's command name.
 """
 

@@ -330,7 +330,7 @@ async fn refuses_volume_deletion_by_node_or_gateway() {
     .await;
 }
 
-/// An open bug: see `journal/bug-unbounded-revisions.md`.
+/// An open bug: see `journal/bugs/unbounded-revisions.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "no group has stored the last 16384 changes")]
 async fn accepts_any_number_of_changes_while_no_node_runs() {

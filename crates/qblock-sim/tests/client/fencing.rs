@@ -474,7 +474,7 @@ fn fails_seal_of_stalled_holder_and_lets_its_other_writes_continue() {
     });
 }
 
-/// An open bug: see `journal/bug-snapshot-during-controller-outage.md`.
+/// An open bug: see `journal/bugs/snapshot-during-controller-outage.md`.
 #[test]
 #[should_panic(expected = "AttachTimedOut")]
 fn keeps_writing_when_controllers_fail_during_renewal() {

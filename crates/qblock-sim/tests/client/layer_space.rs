@@ -422,7 +422,7 @@ fn completes_large_discard_that_lacks_rows_until_its_concurrent_snapshot_is_dele
     assert!(duration > TIMEOUT, "the discard did not lack rows: duration={duration:?}");
 }
 
-/// An open bug; see `journal/bug-discard-half-applied-with-node-down.md`.
+/// An open bug; see `journal/bugs/discard-half-applied-with-node-down.md`.
 #[test]
 #[should_panic(expected = "the discard has waited for rows")]
 fn completes_large_discard_if_member_stops_after_its_concurrent_snapshot() {

@@ -200,7 +200,7 @@ fn overwrites_block_on_full_cluster_while_queued_writes_are_refused() {
     });
 }
 
-/// An open bug: see `journal/bug-stalls-and-resource-limits.md`.
+/// An open bug: see `journal/bugs/stalls-and-resource-limits.md`.
 #[test]
 #[should_panic(expected = "the overwrite waits for the refused writes")]
 fn overwrites_block_on_full_cluster_while_queued_writes_expect_space() {

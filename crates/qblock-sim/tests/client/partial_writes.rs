@@ -112,7 +112,7 @@ fn applies_all_or_none_of_write_if_member_stops_at_any_step_and_full_member_lack
     }
 }
 
-/// An open bug; see `journal/bug-small-write-half-applied.md`.
+/// An open bug; see `journal/bugs/small-write-half-applied.md`.
 #[test]
 #[should_panic(expected = "more than one synced round trip: modes=[PersistOnly, Replicated]")]
 fn writes_block_that_full_member_refuses_in_one_synced_round_trip() {
@@ -164,7 +164,7 @@ fn completes_admitted_write_after_partition_in_which_cluster_fills() {
 }
 
 /// The write is never half applied, but its wait is an open bug; see
-/// `journal/bug-silent-gateway-loses-reservations.md`.
+/// `journal/bugs/silent-gateway-loses-reservations.md`.
 #[test]
 #[should_panic(expected = "the admitted write has waited for space")]
 fn completes_admitted_write_after_silence_beyond_quorum_timeout_in_which_cluster_fills() {
@@ -227,7 +227,7 @@ fn completes_admitted_write_after_partition_in_which_grants_of_absent_member_are
 }
 
 /// The write is never half applied, but its wait is an open bug; see
-/// `journal/bug-restarted-nodes-lose-reservations.md`.
+/// `journal/bugs/restarted-nodes-lose-reservations.md`.
 #[test]
 #[should_panic(expected = "the admitted write has waited for space")]
 fn completes_admitted_write_after_all_nodes_have_restarted_and_filled() {

@@ -141,7 +141,7 @@ fn measures_exact_usage_beside_other_data_during_rolling_restart() {
     check_usage_during_restarts(10, false);
 }
 
-/// An open bug: see `journal/bug-down-node-fills-pool.md`.
+/// An open bug: see `journal/bugs/down-node-fills-pool.md`.
 #[test]
 #[should_panic(expected = "the pool's usage has changed")]
 fn measures_exact_usage_beside_other_data_while_node_is_down() {

@@ -350,7 +350,7 @@ fn reports_constant_usable_space_while_writes_fill_nodes() {
     });
 }
 
-/// An open bug; see `journal/bug-stopped-full-node-admits-new-blocks.md`.
+/// An open bug; see `journal/bugs/stopped-full-node-admits-new-blocks.md`.
 #[test]
 #[should_panic(expected = "the stopped member has no slots for")]
 fn refuses_new_blocks_while_full_member_without_replacement_is_down() {

@@ -297,7 +297,7 @@ fn starts_few_of_many_large_discards_at_once() {
     });
 }
 
-/// The excess at the start is a known issue; see `journal/bug-stalls-and-resource-limits.md`.
+/// The excess at the start is a known issue; see `journal/bugs/stalls-and-resource-limits.md`.
 #[test]
 fn exceeds_repair_debt_limit_only_at_start_of_repeated_pauses() {
     run_testbed(3, 2, 9, async |testbed| {

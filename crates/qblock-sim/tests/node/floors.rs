@@ -172,7 +172,7 @@ async fn read_groups_of_pair(cluster: &Rc<Cluster>, volume_name: &str, partner_n
     }
 }
 
-/// An open bug: see `journal/bug-stalls-and-resource-limits.md`. These nodes have space for one set of
+/// An open bug: see `journal/bugs/stalls-and-resource-limits.md`. These nodes have space for one set of
 /// excluded groups.
 #[test]
 #[should_panic(expected = "FloorOutOfSpace")]
