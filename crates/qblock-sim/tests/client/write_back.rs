@@ -136,7 +136,10 @@ fn run_with_slot_counts(
 
 #[test]
 fn reads_blocks_of_several_failed_clients_that_full_member_missed() {
-    run_with_full_member(async |cluster, _, _| {
+    // New blocks bypass node-3 only while it expects relocation to cover the blocks that it misses.
+    // It subtracts its recent growth, at most 38 of 48 slots, from the receivers' fill limit. With
+    // 4000 slots each, the remainder exceeds all of its groups, however fast it has filled.
+    run_with_slot_counts(&[4000, 4000, 4000, 48], async |cluster, _, _| {
         let mut volumes = Vec::new();
         for name in (0..6).map(|index| format!("writer-{index}")) {
             volumes.push(create_writer(cluster, &name).await);
