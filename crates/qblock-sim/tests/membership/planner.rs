@@ -395,7 +395,8 @@ fn keeps_space_for_large_group_of_removed_node() {
         });
         cluster.kill_process("node-3");
         cluster.remove_node("node-3").await.unwrap();
-        for block_index in (1 << 22..).filter(|&index| get_group_id(index) == group_id).take(48) {
+        // The nodes fill unevenly, so the group must far exceed the largest part of that space.
+        for block_index in (1 << 22..).filter(|&index| get_group_id(index) == group_id).take(144) {
             write_block(cluster, block_index).await;
         }
     });
