@@ -86,5 +86,6 @@ The priority of third copies was not varied: a light volume's requests bypass th
 | **Growth by 1/192** | 11 to 12 | 12 | 62 to 64 |
 | Growth by 1/256, 1/512 or 1/1000 | 11 to 12 | 12 | 62 to 65 |
 
-The chosen row has no margin to the limit, but costs no throughput. After the light volumes stop, the window takes three times as long to recover: it doubles in 2.7 s instead of 0.9 s.
+That row has no margin to the limit, but costs no throughput. After the light volumes stopped, the window took three times as long to recover, which failed the unit test of that recovery.
+The slow growth therefore applies only while a light volume has a recent cost. Both tests then pass unchanged; the latencies of that variant were not recorded.
 None of this was measured on real disks, and `THIRD_VOTE_DELAY` (2 to 25 ms) has not been tuned there.

@@ -17,9 +17,11 @@ const HEAVY_COST_FACTOR: usize = 8;
 const MIN_WINDOW_BYTES: usize = 512 << 10;
 /// A volume's recent cost is that of about this many intervals.
 const RECENT_INTERVAL_COUNT: usize = 8;
-/// The window grows by this fraction in each interval that delays no light volume. A write awaits all
-/// members (R20), each of which probes its window independently. See `journal/certificates.md`.
-const GROWTH_DIVISOR: usize = 64 * REPLICA_COUNT;
+/// The window grows by this fraction in each interval in which no light volume is active.
+const GROWTH_DIVISOR: usize = 64;
+/// The same beside a light volume. Its writes await all members (R20), each of which probes its
+/// window independently. See `journal/certificates.md`.
+const SHARED_GROWTH_DIVISOR: usize = GROWTH_DIVISOR * REPLICA_COUNT;
 
 pub(super) struct HeavyVolumeLimiter {
     window_bytes: usize,
@@ -80,13 +82,16 @@ impl HeavyVolumeLimiter {
         // Among many busy volumes, or for a burst, a lower window would only add to the delay.
         let has_heavy_volume = self.max_recent_cost * 3 >= self.total_recent_cost
             && self.max_recent_cost >= RECENT_INTERVAL_COUNT * MIN_WINDOW_BYTES;
+        let has_light_volume = (self.volume_costs.values())
+            .any(|&(_, recent_cost)| recent_cost * HEAVY_COST_FACTOR < self.max_recent_cost);
+        let growth_divisor = if has_light_volume { SHARED_GROWTH_DIVISOR } else { GROWTH_DIVISOR };
         // These steps balance when one interval in twenty-five delays the light volumes on some member.
         let window_bytes =
             if has_heavy_volume && guard!("flow.shared-window") && delayed_count * 16 > light_count
             {
                 self.window_bytes.min(INITIAL_WINDOW_BYTES) * 2 / 3
             } else {
-                self.window_bytes + self.window_bytes / GROWTH_DIVISOR
+                self.window_bytes + self.window_bytes / growth_divisor
             };
         self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
