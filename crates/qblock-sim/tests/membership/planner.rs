@@ -356,7 +356,7 @@ fn keeps_space_from_new_blocks_for_copies_of_node_within_grace_period() {
     });
 }
 
-/// An open bug; see `journal/bug-no-space-for-missing-copies.md`.
+/// An open bug; see `journal/bugs/no-space-for-missing-copies.md`.
 #[test]
 #[should_panic(expected = "groups lack a member")]
 fn keeps_space_for_copies_of_node_within_grace_period_without_spare_quarter() {
@@ -370,7 +370,7 @@ fn keeps_space_for_copies_of_node_within_grace_period_without_spare_quarter() {
     });
 }
 
-/// An open bug; see `journal/bug-no-space-for-missing-copies.md`.
+/// An open bug; see `journal/bugs/no-space-for-missing-copies.md`.
 #[test]
 #[should_panic(expected = ", 1 groups lack a member")]
 fn keeps_space_for_large_group_of_removed_node() {
