@@ -23,7 +23,7 @@ def encode_volume_creation(name):
 
 
 def encode_snapshot_creation(volume_name, snapshot_name):
-    return b"\3" + encode_string(volume_name) + b"\4" + encode_string(snapshot_name)
+    return b"\3" + encode_string(volume_name) + b"\5" + encode_string(snapshot_name)
 
 
 def list_controllers(cluster):
