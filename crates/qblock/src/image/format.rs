@@ -1,5 +1,8 @@
 //! Recognition of files that are not raw images.
 
+use file_format::{FileFormat, Kind};
+use qblock_protocol::MAX_VOLUME_BYTES;
+
 /// Number of leading bytes that [`detect_format`] needs.
 pub const HEADER_BYTES: usize = 1024;
 
@@ -31,7 +34,8 @@ const FOOTER_SIGNATURES: [Signature; 2] =
 const VMDK_DESCRIPTOR_MARKERS: [&str; 2] = ["createtype", "# disk descriptorfile"];
 
 /// The command that writes the content to standard output, and the signature's offset and value.
-const ARCHIVE_SIGNATURES: [Signature; 15] = [
+const ARCHIVE_SIGNATURES: [Signature; 16] = [
+    ("ar p", 0, b"!<arch>\n"),
     ("gzip -dc", 0, b"\x1f\x9d\x90"),
     ("lzop -dc", 0, b"\x89LZO\0"),
     ("unrar p -inul", 0, b"Rar!\x1a\x07"),
@@ -83,6 +87,8 @@ pub enum ImageFormat {
     Archive(&'static str),
     /// What the file is, and how to obtain a raw image.
     Foreign(&'static str),
+    /// Any other archive, compressed file or package.
+    Packed(FileFormat),
 }
 
 /// Returns `None` for a raw image.
@@ -92,10 +98,35 @@ pub fn detect_format(header: &[u8], footer: &[u8]) -> Option<ImageFormat> {
         .or(is_vmdk_descriptor(header).then_some("vmdk"))
         .or(match_signature(footer, &FOOTER_SIGNATURES));
     let archive = match_signature(header, &ARCHIVE_SIGNATURES)
-        .or(has_tar_checksum(header).then_some("tar -xOf"));
+        .or(has_tar_checksum(header).then_some("tar -xOf"))
+        .or(has_lzma_header(header).then_some("xz --format=lzma -dc"));
     (container.map(ImageFormat::Container))
         .or(archive.map(ImageFormat::Archive))
         .or(match_signature(header, &FOREIGN_SIGNATURES).map(ImageFormat::Foreign))
+        .or(detect_packed_format(header).map(ImageFormat::Packed))
+}
+
+fn detect_packed_format(header: &[u8]) -> Option<FileFormat> {
+    let format = FileFormat::from_bytes(header);
+    // A guest mounts SquashFS directly from its disk.
+    (matches!(format.kind(), Kind::Archive | Kind::Compressed | Kind::Package)
+        && format != FileFormat::Squashfs)
+        .then_some(format)
+}
+
+/// An `.lzma` file has no signature. It starts with the packed `lc`, `lp` and `pb`, the dictionary's
+/// size, the content's size, and the range coder's first byte, which is zero.
+fn has_lzma_header(header: &[u8]) -> bool {
+    let [properties, a, b, c, d, ref remainder @ ..] = *header else { return false };
+    let Some((&content_bytes, [0, ..])) = remainder.split_first_chunk() else { return false };
+    let dictionary_bytes = u32::from_le_bytes([a, b, c, d]);
+    // Encoders round it up to 2^n, 3 * 2^n or whole MiB.
+    let is_rounded = dictionary_bytes >= 4096
+        && (dictionary_bytes >> dictionary_bytes.trailing_zeros() <= 3
+            || dictionary_bytes.is_multiple_of(1 << 20));
+    properties < 9 * 5 * 5
+        && is_rounded
+        && matches!(u64::from_le_bytes(content_bytes), 1..=MAX_VOLUME_BYTES | u64::MAX)
 }
 
 /// A descriptor is text, which tools pad with zeros to whole sectors.
@@ -122,8 +153,11 @@ fn match_signature(header: &[u8], signatures: &[Signature]) -> Option<&'static s
 
 #[cfg(test)]
 mod tests {
-    use super::ImageFormat::{Archive, Container, Foreign};
-    use super::detect_format;
+    use rand::rngs::SmallRng;
+    use rand::{RngCore, SeedableRng};
+
+    use super::ImageFormat::{Archive, Container, Foreign, Packed};
+    use super::{HEADER_BYTES, detect_format};
 
     #[test]
     fn detects_each_kind_of_non_raw_file() {
@@ -159,6 +193,27 @@ mod tests {
         for (command, header) in cases {
             assert!(matches!(detect_format(header, &[]), Some(Foreign(_))), "command={command}");
         }
+    }
+
+    #[test]
+    fn detects_archives_without_own_signature_but_not_squashfs() {
+        for header in [&b"07070100"[..], b"MSWIM\0\0\0", b"\xed\xab\xee\xdb\x03", b"BZ3v1"] {
+            assert!(matches!(detect_format(header, &[]), Some(Packed(_))), "header={header:?}");
+        }
+        assert_eq!(detect_format(b"hsqs\x02\0\0\0", &[]), None);
+    }
+
+    /// Plain dm-crypt writes such headers. Signatures of two bytes match 1 in 10,000.
+    #[test]
+    fn accepts_nearly_all_random_headers_of_any_length() {
+        let (mut random, mut header) = (SmallRng::seed_from_u64(1), [0; HEADER_BYTES]);
+        let refusal_count = (0..20_000)
+            .filter(|index| {
+                random.fill_bytes(&mut header);
+                detect_format(&header[..index % (HEADER_BYTES + 1)], &[]).is_some()
+            })
+            .count();
+        assert!(refusal_count <= 10, "refusal_count={refusal_count}");
     }
 
     #[test]

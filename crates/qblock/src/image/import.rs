@@ -151,6 +151,9 @@ async fn explain_conversion(admin: &Admin, format: ImageFormat, options: &Import
              {command} {file} | qblock volume import --size SIZE {arguments} -  # SIZE of the raw image"
         ),
         ImageFormat::Foreign(description) => format!("is not raw, but {description},"),
+        ImageFormat::Packed(format) => {
+            format!("is not raw, but in the format {:?}; unpack it,", format.name())
+        }
     }
 }
 

@@ -95,6 +95,30 @@ fn leaves_no_volume_when_import_fails() {
 }
 
 #[test]
+fn refuses_real_archives_but_imports_real_filesystem() {
+    let cluster = TestCluster::start("--nodes 3");
+    cluster.run_script(
+        "truncate --size 8M disk.raw
+         /usr/sbin/mkfs.ext4 -q disk.raw
+         ar rc disk.a disk.raw
+         xz --format=lzma --lzma1=lc=0,lp=2,pb=0 --stdout disk.raw > properties.lzma
+         xz --format=lzma --lzma1=lc=4,dict=5000 --stdout disk.raw > dictionary.lzma",
+    );
+
+    cluster.assert_fails("volume import disk disk.a", "ar p ./disk.a |");
+    for file in ["properties.lzma", "dictionary.lzma"] {
+        cluster.assert_fails(&format!("volume import disk {file}"), "xz --format=lzma -dc");
+    }
+
+    cluster.run_script(
+        "$QBLOCK volume import disk disk.raw
+         $QBLOCK volume import archive disk.a --raw
+         ar p disk.a | $QBLOCK volume import unpacked - --size 8M
+         $QBLOCK volume export unpacked - | cmp disk.raw -",
+    );
+}
+
+#[test]
 fn overwrites_neither_volume_nor_file_by_default() {
     let cluster = TestCluster::start("--nodes 3");
     let path = cluster.resolve_path("disk.raw");
