@@ -1,5 +1,6 @@
 """A gateway with a reading guest is restarted with SIGTERM, and then reaches neither the controllers nor node-1.
 
+With --attached, the guest uses an attachment ID.
 With --admin, it is not restarted during the fault, but has an administrator's certificate.
 Expected (docs/operate.md): "A gateway with open volumes that does not report makes it fail".
 With --control, the gateway has its own certificate and keeps running. Requires root.
@@ -14,9 +15,9 @@ import nbd
 from isolated_cluster import NBD_PORT, IsolatedCluster, run_reproduction
 
 
-def open_volume():
+def open_volume(export_name):
     handle = nbd.NBD()
-    handle.connect_uri(f"nbd://127.0.0.1:{NBD_PORT}/quickstart")
+    handle.connect_uri(f"nbd://127.0.0.1:{NBD_PORT}/{export_name}")
     return handle
 
 
@@ -36,7 +37,10 @@ def check_product(is_control):
             shutil.copy(f"{cluster.directory}/identity.pem", f"{cluster.directory}/gateway-0/identity.pem")
             cluster.start_process("gateway-0")
             cluster.wait_until_healthy()
-        handle = open_volume()
+        export_name = "quickstart"
+        if "--attached" in sys.argv:
+            export_name = cluster.get_json("volume", "attach", "quickstart", "--gateway", "gateway-0")["export_name"]
+        handle = open_volume(export_name)
         handle.pwrite(b"x" * 4096, 0)
         wait_for_approval(cluster)
         time.sleep(2)
@@ -47,7 +51,7 @@ def check_product(is_control):
             cluster.start_process("gateway-0")
         time.sleep(22)
         if is_restarted:
-            handle = open_volume()
+            handle = open_volume(export_name)
         assert handle.pread(4096, 0) == b"x" * 4096
         print(cluster.run_qblock("volume", "list").stdout, cluster.get_json("status")["health"])
         check = cluster.run_qblock("maintenance", "check", "--host", "node-0", check=False)

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use qblock_protocol::message::control::ProcessReport;
 use qblock_protocol::message::link::{
     AssignmentId, CheckLinks, GetLinkStatus, LinkAssignment, LinkStatus, ProcessName, ReportLinks,
+    format_admin_gateway_name,
 };
-use qblock_protocol::{Liveness, NodeEntry, NodeId, NodeMode, Role};
+use qblock_protocol::{Liveness, NodeEntry, NodeId, NodeMode, Role, guard};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -25,7 +27,10 @@ const MAX_PROBED_SILENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct LinkMonitor {
-    sources: BTreeMap<ProcessName, Source>,
+    /// A result holds for one process only, and several processes can have the same certificate.
+    sources: BTreeMap<ProcessName, Vec<Source>>,
+    /// The gateway name of each connection that has an administrator's certificate.
+    admin_gateway_names: Vec<(ServerConnection, String)>,
     assignment_count: u64,
     /// The time since which most sources have failed to reach each node, by name.
     unreachable_times: BTreeMap<String, Instant>,
@@ -47,15 +52,70 @@ impl LinkMonitor {
         self.unreachable_times.get(name).is_some_and(|time| time.elapsed() >= min_duration)
     }
 
-    fn get_status(&self) -> LinkStatus {
-        let sources = self.sources.iter().filter(|(_, source)| source.is_reporting());
-        let failures = sources.map(|(name, it)| (name.clone(), it.lasting_failures.clone()));
+    /// `report` is `None` if the process stops.
+    pub fn record_process(&mut self, connection: &ServerConnection, report: Option<&ProcessReport>) {
+        let peer = connection.peer();
+        if peer.role != Role::Admin {
+            return;
+        }
+        if report.is_none() {
+            for sources in self.sources.values_mut() {
+                sources.retain(|source| source.connection.as_ref() != Some(connection));
+            }
+        }
+        self.admin_gateway_names.retain(|(other, _)| other != connection && !other.is_closed());
+        let name = report.map(|report| format_admin_gateway_name(&peer.name, &report.host));
+        self.admin_gateway_names.extend(name.map(|name| (connection.clone(), name)));
+    }
+
+    /// Returns `None` for an administrator's certificate until its process has reported its host.
+    fn select_source(&mut self, connection: &ServerConnection) -> Option<&mut Source> {
+        let peer = connection.peer();
+        let name = match peer.role {
+            Role::Admin => &self.admin_gateway_names.iter().find(|(it, _)| it == connection)?.1,
+            _ => &peer.name,
+        };
+        // Sources that started at the same index would all probe the same target at once.
+        let rotation_index = self.sources.len();
+        let sources = self.sources.entry((peer.role, name.clone())).or_default();
+        let is_own = |source: &Source| {
+            !guard!("maintenance.result-per-process") || source.connection.as_ref() == Some(connection)
+        };
+        // A process that reconnects or restarts continues its series of failures.
+        let index = sources.iter().position(is_own).or_else(|| {
+            let is_closed = |it: &Source| it.connection.as_ref().is_some_and(|it| it.is_closed());
+            let index = sources.iter().position(is_closed)?;
+            sources[index].check_time = None;
+            Some(index)
+        });
+        let index = index.unwrap_or_else(|| {
+            sources.push(Source { rotation_index, ..Source::default() });
+            sources.len() - 1
+        });
+        sources[index].connection = Some(connection.clone());
+        Some(&mut sources[index])
+    }
+
+    fn remove_silent_sources(&mut self) {
+        self.sources.retain(|_, sources| {
+            sources.retain(Source::is_reporting);
+            !sources.is_empty()
+        });
+    }
+
+    fn get_status(&mut self) -> LinkStatus {
+        self.remove_silent_sources();
+        let failures = self.sources.iter().map(|(name, sources)| {
+            (name.clone(), sources.iter().flat_map(|it| &it.lasting_failures).cloned().collect())
+        });
         LinkStatus { failed_targets: failures.collect(), ..LinkStatus::default() }
     }
 }
 
 #[derive(Default)]
 struct Source {
+    /// The connection of the latest report.
+    connection: Option<ServerConnection>,
     assignment: Option<Assignment>,
     rotation_index: usize,
     rotation_time: Option<Instant>,
@@ -126,14 +186,14 @@ impl Leader {
             .filter(|&(role, name, _)| (role, name) != (peer.role, &peer.name))
             .collect();
 
-        let LinkMonitor { sources, assignment_count, .. } = &mut *self.links.borrow_mut();
-        *assignment_count += 1;
-        // Sources that started at the same index would all probe the same target at once.
-        let rotation_index = sources.len();
-        let source = (sources.entry((peer.role, peer.name.clone())))
-            .or_insert_with(|| Source { rotation_index, ..Source::default() });
+        let mut links = self.links.borrow_mut();
+        links.assignment_count += 1;
+        let id = (self.term, links.assignment_count);
+        let Some(source) = links.select_source(connection) else {
+            return Ok(LinkAssignment { assignment_id: id, targets: BTreeMap::new(), is_awaited: false });
+        };
         source.record_result(request);
-        let (id, has_all_targets) = ((self.term, *assignment_count), source.is_check_requested);
+        let has_all_targets = source.is_check_requested;
         source.assignment = Some(Assignment { id, start_time: Instant::now(), has_all_targets });
         let mut rotation_count = 0;
         if source.rotation_time.is_none_or(|time| time.elapsed() >= ROTATION_INTERVAL) {
@@ -171,12 +231,18 @@ impl Leader {
             .cloned()
             .collect();
         let mut status = LinkStatus { serving_gateway_names, ..LinkStatus::default() };
-        for (name, source) in &mut self.links.borrow_mut().sources {
-            if source.check_time.is_some_and(|time| time.elapsed() <= max_age) {
-                let targets = source.failure_times.keys().cloned().collect();
-                status.failed_targets.insert(name.clone(), targets);
-            } else {
-                source.is_check_requested = true;
+        let mut links = self.links.borrow_mut();
+        links.remove_silent_sources();
+        for (name, sources) in &mut links.sources {
+            let mut is_complete = true;
+            for source in sources.iter_mut() {
+                if source.check_time.is_none_or(|time| time.elapsed() > max_age) {
+                    (source.is_check_requested, is_complete) = (true, false);
+                }
+            }
+            if is_complete {
+                let targets = sources.iter().flat_map(|source| source.failure_times.keys());
+                status.failed_targets.insert(name.clone(), targets.cloned().collect());
             }
         }
         Ok(status)
@@ -187,8 +253,6 @@ impl Leader {
         _: &ServerConnection,
         _: GetLinkStatus,
     ) -> HandlerResult<LinkStatus> {
-        let mut links = self.links.borrow_mut();
-        links.sources.retain(|_, source| source.is_reporting());
-        Ok(links.get_status())
+        Ok(self.links.borrow_mut().get_status())
     }
 }

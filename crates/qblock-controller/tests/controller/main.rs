@@ -8,6 +8,7 @@ mod deletion;
 mod group;
 mod harness;
 mod history;
+mod links;
 mod losses;
 mod node;
 mod placement;

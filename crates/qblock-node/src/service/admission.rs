@@ -1,11 +1,12 @@
 //! The space that clients hold on this node, and the order in which they receive more (R2).
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use qblock_protocol::message::block::{CommitMark, CreditGrant, ReleaseExpiredSlots};
-use qblock_protocol::{Ballot, BlockKey, Member, Version, guard};
+use qblock_protocol::{Ballot, BlockKey, Member, Role, Version, guard};
 use qblock_store::SpaceClass;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -56,6 +57,17 @@ impl WriteAdmission {
 
     pub(super) fn register_session(&self, space: &Rc<RefCell<SessionSpace>>) {
         self.sessions.borrow_mut().push(Rc::downgrade(space));
+    }
+
+    pub(super) fn list_connected_gateways(&self) -> BTreeSet<String> {
+        let mut names = BTreeSet::new();
+        self.visit_sessions(|SessionSpace { connection, .. }| {
+            let peer = connection.peer();
+            if peer.role == Role::Gateway && !connection.is_closed() {
+                names.insert(peer.name.clone());
+            }
+        });
+        names
     }
 
     pub fn count_credits(&self) -> u32 {

@@ -25,6 +25,7 @@ mod witnesses;
 
 use std::rc::Rc;
 
+use qblock_protocol::message::link::ListConnectedGateways;
 use qblock_protocol::message::session::StoreFence;
 use qblock_rpc::Router;
 
@@ -46,6 +47,9 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(&announcements, Announcements::close_lost_announcements))
         .route(async move |session: Rc<Session>, request| {
             announcements.record_announcement(&session.connection, request)
+        })
+        .route(async |session: Rc<Session>, ListConnectedGateways| {
+            session.acceptor.admission.list_connected_gateways()
         })
         .route(bind_handler(replica, state::handle_fetch_state))
         .route(bind_handler(replica, state::handle_fetch_entries))

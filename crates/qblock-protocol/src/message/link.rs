@@ -13,13 +13,19 @@ define_methods! {
     291: ReportLinks => ControlReply<LinkAssignment>, [Admin, Controller, Gateway];
     292: CheckLinks => ControlReply<LinkStatus>, [Admin];
     293: GetLinkStatus => ControlReply<LinkStatus>, [Admin, Controller, Gateway, Monitor];
+    294: ListConnectedGateways => BTreeSet<String>, [Admin];
 }
 
 /// More than a jumbo frame.
 pub const PROBE_BYTES: usize = 16 << 10;
 
-/// The role and name in a process's certificate.
+/// The role and name in a process's certificate, or the result of [`format_admin_gateway_name`].
 pub type ProcessName = (Role, String);
+
+/// Returns the name of a gateway with an administrator's certificate, which can be on many machines.
+pub fn format_admin_gateway_name(certificate_name: &str, host_name: &str) -> String {
+    format!("{certificate_name}.{host_name}")
+}
 
 /// A node or controller returns the request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,9 +62,14 @@ pub struct CheckLinks {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLinkStatus;
 
+/// Asks a node for the names in the gateway certificates of its open connections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListConnectedGateways;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LinkStatus {
     /// The targets that each source cannot reach. A source without a current result has no entry.
+    /// Processes of one name have one entry, which needs a result of each.
     pub failed_targets: BTreeMap<ProcessName, BTreeSet<ProcessName>>,
     /// The gateways that have a volume open, also across a restart. Only [`CheckLinks`] lists them.
     pub serving_gateway_names: BTreeSet<String>,

@@ -79,6 +79,6 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     position: StorePositions, ReportPosition, ConfirmStart, FetchPosition, StoreOnWitnesses;
     relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;
-    link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus;
+    link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus, ListConnectedGateways;
     authority: RequestCertificate;
 };

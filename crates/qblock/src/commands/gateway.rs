@@ -12,6 +12,7 @@ use qblock_client::{Client, ClientConfig, ClientKind, ClusterDirectory, WritePat
 use qblock_disk::start_heap_prefaulting;
 use qblock_gateway::{Gateway, GatewayConfig};
 use qblock_nbd::Address;
+use qblock_protocol::message::link::format_admin_gateway_name;
 use qblock_protocol::Role;
 use sd_notify::NotifyState;
 
@@ -108,10 +109,6 @@ async fn print_gateway_list(options: &GlobalOptions) -> Result<()> {
         });
         format_table(["NAME", "STATE", "VERSION", "OPEN VOLUMES", "RELOADS"], rows)
     })
-}
-
-pub(super) fn format_admin_gateway_name(certificate_name: &str, host_name: &str) -> String {
-    format!("{certificate_name}.{host_name}")
 }
 
 /// The gateways of one name share their claims, and an administrator's certificate can be on many machines.

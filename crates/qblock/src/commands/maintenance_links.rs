@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
 use qblock_client::admin::{Admin, Status};
 use qblock_protocol::Role;
-use qblock_protocol::message::control::{HoldScope, ProcessStatus};
-use qblock_protocol::message::link::{CheckLinks, LinkStatus, ProcessName};
+use qblock_protocol::message::control::HoldScope;
+use qblock_protocol::message::link::{CheckLinks, LinkStatus, ListConnectedGateways, ProcessName};
 use tokio::time::{Instant, sleep};
-
-use super::gateway::format_admin_gateway_name;
 
 /// Exceeds two rounds of probes that time out, and the time after which a gateway counts as down.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -99,18 +98,20 @@ pub(super) async fn probe_all_links(admin: &Admin, voters: &Voters) -> Result<Fa
         let request = CheckLinks { max_age: start_time.elapsed() };
         let links = admin.cluster().call_controller(&request).await??;
         let status = admin.fetch_leader_status().await?;
-        let mut gateways = admin.fetch_expected_processes().await?;
-        // A gateway can run with an administrator's certificate.
-        gateways.retain(|it| it.role == Role::Gateway || it.report.gateway.is_some());
+        let processes = admin.fetch_expected_processes().await?;
         let controllers = (voters.remaining_names.iter())
             .filter(|_| voters.may_stop_any)
             .map(|name| (Role::Controller, name.clone()));
-        let running = (gateways.iter())
+        let gateways = (processes.iter().filter(|it| it.role == Role::Gateway))
             .filter(|it| it.is_running && !status.down_gateways.contains(&it.name))
             .map(|it| (it.role, it.name.clone()));
-        let pending = controllers.chain(running).find(|it| !links.failed_targets.contains_key(it));
+        // The list of processes has one entry for all gateways that share an administrator's certificate.
+        let admin_gateways =
+            status.links.failed_targets.keys().filter(|(role, _)| *role == Role::Admin).cloned();
+        let pending = (controllers.chain(gateways).chain(admin_gateways))
+            .find(|it| !links.failed_targets.contains_key(it));
         let Some((role, name)) = pending else {
-            check_silent_gateways(&links, &gateways)?;
+            check_silent_gateways(admin, &links, &status).await?;
             return Ok(links.failed_targets);
         };
         ensure!(
@@ -121,22 +122,32 @@ pub(super) async fn probe_all_links(admin: &Admin, voters: &Voters) -> Result<Fa
     }
 }
 
-/// A gateway that is cut off from the leader still serves its guests, over unknown links.
-fn check_silent_gateways(links: &LinkStatus, gateways: &[ProcessStatus]) -> Result<()> {
-    // The leader keeps one result per certificate, so it covers at most one gateway name.
-    let reporting_names: BTreeSet<_> = (links.failed_targets.keys())
-        .filter_map(|(role, name)| match role {
-            Role::Gateway => Some(name.clone()),
-            _ => (gateways.iter().find(|it| (it.role, &it.name) == (*role, name)))
-                .map(|it| format_admin_gateway_name(name, &it.report.host)),
-        })
-        .collect();
-    if let Some(name) = links.serving_gateway_names.difference(&reporting_names).next() {
+/// A gateway that is cut off from the leader still serves its guests, over unknown links. One that has
+/// recorded its stop can have restarted since, which only its connections to the nodes show.
+async fn check_silent_gateways(admin: &Admin, links: &LinkStatus, status: &Status) -> Result<()> {
+    let mut silent_names = links.serving_gateway_names.clone();
+    for (_, name) in links.failed_targets.keys().filter(|(role, _)| *role != Role::Controller) {
+        silent_names.remove(name);
+    }
+    let stopped_names = &silent_names & &admin.cluster().state().gateways().value.stopped_names;
+    if !stopped_names.is_empty()
+        && let Some(connected_names) = fetch_connected_gateways(admin, status).await
+    {
+        silent_names.retain(|name| !stopped_names.contains(name) || connected_names.contains(name));
+    }
+    if let Some(name) = silent_names.first() {
         bail!(
             "gateway {name:?} has open volumes and does not report which nodes it reaches; start or \
-             reconnect it with a certificate that no other gateway uses, or run `qblock volume detach`, \
-             `qblock volume unlock` or `qblock gateway remove` if its guests have ended"
+             reconnect it, or run `qblock volume detach`, `qblock volume unlock` or `qblock gateway \
+             remove` if its guests have ended"
         );
     }
     Ok(())
+}
+
+/// Returns `None` unless every running node replies.
+async fn fetch_connected_gateways(admin: &Admin, status: &Status) -> Option<BTreeSet<String>> {
+    let calls = (status.nodes.iter().filter(|node| node.state.is_running()))
+        .map(|node| admin.cluster().call_node(node.node_id, &ListConnectedGateways));
+    Some(try_join_all(calls).await.ok()?.into_iter().flatten().collect())
 }

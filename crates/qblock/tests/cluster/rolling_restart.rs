@@ -72,3 +72,20 @@ fn refuses_maintenance_of_rack_that_may_contain_majority_of_controllers() {
 
     cluster.assert_fails("maintenance check --rack rack-0", "2 controller(s) have no rack label");
 }
+
+#[test]
+fn approves_maintenance_while_gateway_with_attachment_is_stopped_but_not_while_it_is_down() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    cluster.run("volume create disk --size 16MiB");
+    cluster.run("volume attach disk --gateway gateway-0");
+    cluster.run_until_success("maintenance check --host node-0");
+
+    cluster.send_signal("gateway-0", Signal::TERM);
+    cluster.wait_for_exit("gateway-0");
+    cluster.run_until_success("maintenance check --host node-0");
+
+    cluster.start_process("gateway-0");
+    wait_until(|| cluster.run_json("gateway list"), |list| list[0]["state"] == "running");
+    cluster.kill_process("gateway-0");
+    cluster.assert_fails("maintenance check --host node-0", "does not report which nodes");
+}
