@@ -53,7 +53,11 @@ impl LinkMonitor {
     }
 
     /// `report` is `None` if the process stops.
-    pub fn record_process(&mut self, connection: &ServerConnection, report: Option<&ProcessReport>) {
+    pub fn record_process(
+        &mut self,
+        connection: &ServerConnection,
+        report: Option<&ProcessReport>,
+    ) {
         let peer = connection.peer();
         if peer.role != Role::Admin {
             return;
@@ -79,7 +83,8 @@ impl LinkMonitor {
         let rotation_index = self.sources.len();
         let sources = self.sources.entry((peer.role, name.clone())).or_default();
         let is_own = |source: &Source| {
-            !guard!("maintenance.result-per-process") || source.connection.as_ref() == Some(connection)
+            !guard!("maintenance.result-per-process")
+                || source.connection.as_ref() == Some(connection)
         };
         // A process that reconnects or restarts continues its series of failures.
         let index = sources.iter().position(is_own).or_else(|| {
@@ -190,7 +195,11 @@ impl Leader {
         links.assignment_count += 1;
         let id = (self.term, links.assignment_count);
         let Some(source) = links.select_source(connection) else {
-            return Ok(LinkAssignment { assignment_id: id, targets: BTreeMap::new(), is_awaited: false });
+            return Ok(LinkAssignment {
+                assignment_id: id,
+                targets: BTreeMap::new(),
+                is_awaited: false,
+            });
         };
         source.record_result(request);
         let has_all_targets = source.is_check_requested;

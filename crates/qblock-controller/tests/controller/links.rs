@@ -39,7 +39,8 @@ async fn keeps_result_of_each_host_with_administrator_certificate() {
         assert_eq!(fetch_results(&cluster).await, BTreeMap::new());
 
         probe_links(&first, BTreeSet::new()).await;
-        let mut expected = BTreeMap::from([((Role::Admin, "shared.first".into()), BTreeSet::new())]);
+        let mut expected =
+            BTreeMap::from([((Role::Admin, "shared.first".into()), BTreeSet::new())]);
         assert_eq!(fetch_results(&cluster).await, expected);
 
         probe_links(&second, failed_targets.clone()).await;

@@ -12,8 +12,8 @@ use qblock_client::{Client, ClientConfig, ClientKind, ClusterDirectory, WritePat
 use qblock_disk::start_heap_prefaulting;
 use qblock_gateway::{Gateway, GatewayConfig};
 use qblock_nbd::Address;
-use qblock_protocol::message::link::format_admin_gateway_name;
 use qblock_protocol::Role;
+use qblock_protocol::message::link::format_admin_gateway_name;
 use sd_notify::NotifyState;
 
 use super::GlobalOptions;
