@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qblock_protocol::message::control::SpaceReport;
-use qblock_protocol::{ClusterState, FailureDomains, REPLICA_COUNT};
+use qblock_protocol::{ClusterState, FailureDomains};
 use serde::Serialize;
 
 use super::{NodeState, NodeSummary, Status};
@@ -61,29 +61,5 @@ fn sum_node_bytes(
                 get_bytes(space);
         }
     }
-    Some(compute_replicated_bytes(domain_bytes.into_values().collect()))
-}
-
-/// Returns how much data fits if each failure domain holds at most one copy of a block.
-pub(super) fn compute_replicated_bytes(mut domain_bytes: Vec<u64>) -> u64 {
-    domain_bytes.sort_unstable();
-    // The copies that the largest domains cannot hold must fit in all the others.
-    let compute_limit = |excluded_count: usize| {
-        let remaining = &domain_bytes[..domain_bytes.len().saturating_sub(excluded_count)];
-        remaining.iter().sum::<u64>() / (REPLICA_COUNT - excluded_count) as u64
-    };
-    (0..REPLICA_COUNT).map(compute_limit).min().unwrap_or(0)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::compute_replicated_bytes;
-
-    #[test]
-    fn limits_free_space_to_one_copy_in_each_domain() {
-        assert_eq!(compute_replicated_bytes(vec![30, 30, 30, 30]), 40);
-        assert_eq!(compute_replicated_bytes(vec![900, 10, 10, 10, 10]), 20);
-        assert_eq!(compute_replicated_bytes(vec![900, 7, 900]), 7);
-        assert_eq!(compute_replicated_bytes(vec![900, 900]), 0);
-    }
+    Some(FailureDomains::compute_replicated_bytes(domain_bytes.into_values().collect()))
 }

@@ -9,7 +9,6 @@ use qblock_protocol::{
 };
 use serde::Serialize;
 
-use super::capacity::compute_replicated_bytes;
 use super::{NodeState, NodeSummary, Status};
 
 /// A node with less free space than the advertised maximum NBD request counts as full.
@@ -333,8 +332,9 @@ fn can_absorb_loss(
     remaining_bytes.sort_unstable();
     remaining_bytes.pop();
     status.availability.unavailable_group_count == 0
-        && (status.capacity.stored_bytes)
-            .is_some_and(|bytes| compute_replicated_bytes(remaining_bytes) >= bytes.max(1))
+        && (status.capacity.stored_bytes).is_some_and(|bytes| {
+            FailureDomains::compute_replicated_bytes(remaining_bytes) >= bytes.max(1)
+        })
 }
 
 fn format_node_names<'a>(nodes: impl IntoIterator<Item = &'a NodeSummary>) -> Option<String> {

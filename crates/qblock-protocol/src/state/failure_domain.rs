@@ -25,6 +25,23 @@ impl<'a> FailureDomains<'a> {
         self.are_racks_distinct
     }
 
+    /// Returns the name of the rack or host that may hold one member of a group.
+    pub fn get_domain<'b>(&self, node: &'b NodeEntry) -> &'b str {
+        if self.are_racks_distinct { &node.rack } else { &node.host }
+    }
+
+    /// Returns how much data fits if each failure domain holds at most one copy of a block.
+    pub fn compute_replicated_bytes(mut domain_bytes: Vec<u64>) -> u64 {
+        domain_bytes.sort_unstable();
+        // The copies that the largest domains cannot hold must fit in all the others.
+        let compute_limit = |excluded_count: usize| {
+            let remaining = &domain_bytes[..domain_bytes.len().saturating_sub(excluded_count)];
+            remaining.iter().copied().fold(0, u64::saturating_add)
+                / (REPLICA_COUNT - excluded_count) as u64
+        };
+        (0..REPLICA_COUNT).map(compute_limit).min().unwrap_or(0)
+    }
+
     pub fn permits_pair(&self, first: &NodeEntry, second: &NodeEntry) -> bool {
         first.host != second.host && !(self.are_racks_distinct && first.rack == second.rack)
     }
@@ -37,5 +54,19 @@ impl<'a> FailureDomains<'a> {
                 let remaining = self.state.get_node(member.node_id);
                 remaining.is_some_and(|remaining| self.permits_pair(joining, remaining))
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::FailureDomains;
+
+    #[test]
+    fn limits_free_space_to_one_copy_in_each_domain() {
+        let compute_replicated_bytes = FailureDomains::compute_replicated_bytes;
+        assert_eq!(compute_replicated_bytes(vec![30, 30, 30, 30]), 40);
+        assert_eq!(compute_replicated_bytes(vec![900, 10, 10, 10, 10]), 20);
+        assert_eq!(compute_replicated_bytes(vec![900, 7, 900]), 7);
+        assert_eq!(compute_replicated_bytes(vec![900, 900]), 0);
     }
 }

@@ -71,6 +71,8 @@ pub struct ClusterState {
     groups: Vec<Arc<GroupEntry>>,
     /// Highest revision in each chunk of `groups`, so that an update skips unchanged chunks.
     chunk_revisions: Vec<Revision>,
+    /// Has no zero, so that equal maps have equal counts.
+    node_group_counts: BTreeMap<NodeId, u32>,
     volumes: BTreeMap<VolumeId, Arc<VolumeEntry>>,
     deleted_volumes: Revised<DeletedVolumes>,
     revocations: Revised<Revocations>,
@@ -117,6 +119,11 @@ impl ClusterState {
     /// Zero until the controllers have placed the groups.
     pub fn group_count(&self) -> u32 {
         self.groups.len() as u32
+    }
+
+    /// Returns the number of groups that have any incarnation of the node as a member.
+    pub fn count_node_groups(&self, node_id: NodeId) -> u32 {
+        self.node_group_counts.get(&node_id).copied().unwrap_or(0)
     }
 
     pub fn get_node(&self, node_id: NodeId) -> Option<&NodeEntry> {
@@ -286,10 +293,20 @@ impl ClusterState {
     }
 
     fn merge_groups(&mut self, update: &mut StateUpdate) {
+        let mut add_memberships = |group: &GroupEntry, group_count: i32| {
+            for Member { node_id, .. } in group.members {
+                let count = self.node_group_counts.entry(node_id).or_default();
+                *count = count.saturating_add_signed(group_count);
+                if *count == 0 {
+                    self.node_group_counts.remove(&node_id);
+                }
+            }
+        };
         if self.groups.is_empty()
             && update.groups.iter().map(|(group_id, _)| group_id.get()).eq(0..update.group_count)
         {
             let runs = update.groups.chunk_by(|(_, first), (_, second)| first == second);
+            let runs = runs.inspect(|run| add_memberships(&run[0].1, run.len() as i32));
             self.groups = runs.flat_map(|run| repeat_n(Arc::new(run[0].1), run.len())).collect();
             self.chunk_revisions =
                 vec![Revision::ZERO; self.groups.len().div_ceil(GROUPS_PER_CHUNK)];
@@ -302,7 +319,11 @@ impl ClusterState {
                     (old.epoch, old.revision) < (group.epoch, group.revision)
                         && old.revision <= group.revision
                 });
-                old.map(|old| *old = Arc::new(*group)).is_some()
+                let Some(old) = old else { return false };
+                add_memberships(old, -1);
+                add_memberships(group, 1);
+                *old = Arc::new(*group);
+                true
             });
         }
         for (group_id, group) in &update.groups {
