@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use qblock_protocol::message::change::{ChangeReason, Offer};
-use qblock_protocol::{ClusterState, GroupEntry, GroupId, Member, REPLICA_COUNT};
+use qblock_protocol::message::change::{ChangeId, ChangeReason, Offer};
+use qblock_protocol::{ClusterState, GroupEntry, GroupEpoch, GroupId, Member, REPLICA_COUNT};
 use smallvec::SmallVec;
 
 /// A group's members in ascending order.
@@ -16,6 +16,8 @@ pub(crate) struct LocalGroups {
     entries: BTreeMap<GroupId, GroupEntry>,
     replica_sets: BTreeMap<ReplicaSet, BTreeSet<GroupId>>,
     changing_ids: BTreeSet<GroupId>,
+    /// The epoch of each group's latest change whose entry arrived while this process could vote in it.
+    observed_change_epochs: BTreeMap<GroupId, GroupEpoch>,
     /// The admitted offers. They are not stored: after a restart, the copies of a join that had not
     /// begun its change are surplus, and a change that had begun ends through its abort timer.
     joins: Vec<Offer>,
@@ -75,6 +77,17 @@ impl LocalGroups {
             self.replica_sets.remove(&replica_set);
         }
         Some(group)
+    }
+
+    pub fn record_observed_change(&mut self, (group_id, epoch): ChangeId) {
+        self.observed_change_epochs.insert(group_id, epoch);
+    }
+
+    /// Returns whether the change began after this start, so that no earlier start has voted on it.
+    ///
+    /// A restored machine votes only once it has the leader's state, which has every earlier change.
+    pub fn is_change_observed(&self, (group_id, epoch): ChangeId) -> bool {
+        self.observed_change_epochs.get(&group_id) == Some(&epoch)
     }
 
     /// Removes everything but the joins.

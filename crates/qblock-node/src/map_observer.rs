@@ -85,6 +85,11 @@ impl MapObserver {
             }
             if group.change.is_some() {
                 self.changes.restart_abort_timer((group_id, group.epoch));
+                if previous.is_some_and(|previous| previous.epoch < group.epoch)
+                    && replica.identity.is_trusted_member(&group.members)
+                {
+                    replica.groups.borrow_mut().record_observed_change((group_id, group.epoch));
+                }
             }
             replica.events.partners_changed.notify_one();
             self.rows.request_review();

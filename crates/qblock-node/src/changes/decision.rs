@@ -1,7 +1,9 @@
 //! The Paxos register on the old replica set that decides whether a change is activated or aborted.
 //!
-//! Each phase needs a certificate (R20). An abort does without silent witnesses, because reads wait for
-//! it if one of the change's two voters is down.
+//! Each phase needs a certificate (R20). But reads wait for an abort if one of the change's two voters
+//! is down, and must not wait for witnesses. So the activation is proposed only after both voters have
+//! promised its ballot, and a voter that has not done so aborts without witnesses. No restore can then
+//! lead to another outcome. See `journal/reads-without-witnesses.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +27,8 @@ type Proposal = (ChangeId, Option<ChangeOutcome>);
 /// The replies of distinct members for one change.
 #[derive(Default)]
 struct ChangeTally {
+    /// `None` in phase 1.
+    outcome: Option<ChangeOutcome>,
     registers: BTreeMap<NodeId, DecisionRegister>,
     /// Whether the members that have granted the ballot form a certificate.
     is_certified: bool,
@@ -35,6 +39,13 @@ impl ChangeTally {
         let granted = self.registers.iter().filter(|(_, register)| register.promise == ballot);
         granted.map(|(&node_id, _)| node_id).collect()
     }
+}
+
+/// The holders of the positions of two votes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum PositionHolders {
+    VotersAndWitnesses,
+    Voters,
 }
 
 /// Returns the group's entry while this node does not know the change's outcome.
@@ -68,6 +79,18 @@ fn cast_vote(
     if !replica.identity.is_trusted_member(&decision.group.members) {
         return None;
     }
+    if ballot == DecisionBallot::ACTIVATION
+        && decision.register.promise == ballot
+        && !decision.has_promised_activation
+    {
+        // An earlier start may have aborted the change, and a restore may have erased that.
+        if !replica.groups.borrow().is_change_observed(change_id)
+            && guard!("R20.activation-needs-same-start")
+        {
+            return None;
+        }
+        decision.has_promised_activation = true;
+    }
     decision.register.apply_vote(ballot, outcome);
     replica.journal.append_metadata(MetadataChange::SetDecisions(vec![(change_id.0, decision)]));
     Some(decision.register)
@@ -78,7 +101,18 @@ fn get_decision(replica: &Replica, change_id: ChangeId) -> Option<Decision> {
     let group = get_undecided_group(replica, change_id)?;
     let stored = replica.journal.metadata().decisions.get(&change_id.0).copied();
     let stored = stored.filter(|stored| stored.group.epoch == group.epoch);
-    Some(stored.unwrap_or(Decision { group, register: DecisionRegister::default() }))
+    let register = DecisionRegister::default();
+    Some(stored.unwrap_or(Decision { group, register, has_promised_activation: false }))
+}
+
+/// Returns whether this node is a voter of the change without whose promise no activation is proposed,
+/// and can no longer give it.
+fn is_activation_excluded(replica: &Replica, change_id: ChangeId) -> bool {
+    get_decision(replica, change_id).is_some_and(|decision| {
+        replica.identity.may_vote(&decision.group)
+            && decision.register.promise > DecisionBallot::ACTIVATION
+            && !(decision.has_promised_activation && guard!("R20.abort-after-promise"))
+    })
 }
 
 /// Makes the joining node report the outcomes too. Every majority of the new replica set then has a
@@ -91,8 +125,12 @@ pub(super) fn track_changes(replica: &Replica, change_ids: &[ChangeId]) {
 
 /// Makes one attempt to activate changes whose records and payloads this node durably holds (R8).
 pub(super) async fn propose_activation(replica: &Replica, change_ids: &[ChangeId]) {
-    let outcomes = change_ids.iter().map(|&change_id| (change_id, ChangeOutcome::Activate));
-    commit_outcomes(replica, DecisionBallot::ACTIVATION, outcomes.collect()).await;
+    let ballot = DecisionBallot::ACTIVATION;
+    let proposals = change_ids.iter().map(|&change_id| (change_id, None)).collect();
+    let outcomes = (collect_votes(replica, ballot, proposals).await.into_iter())
+        .filter(|(_, tally)| tally.is_certified || !guard!("R20.activation-needs-promises"))
+        .map(|(change_id, _)| (change_id, ChangeOutcome::Activate));
+    commit_outcomes(replica, ballot, outcomes.collect()).await;
 }
 
 /// Makes one attempt to end changes. Each is aborted unless its activation may have been decided.
@@ -109,7 +147,7 @@ pub(super) async fn propose_abort(
     let ballot = DecisionBallot { round: *round, proposer: replica.cluster.generate_random() };
     let proposals = change_ids.iter().map(|&change_id| (change_id, None)).collect();
     let (mut outcomes, mut answered_ids) = (BTreeMap::new(), Vec::new());
-    for (change_id, ChangeTally { registers, is_certified }) in
+    for (change_id, ChangeTally { registers, is_certified, .. }) in
         collect_votes(replica, ballot, proposals).await
     {
         *round = registers.values().map(|register| register.promise.round).fold(*round, u32::max);
@@ -162,11 +200,17 @@ async fn collect_votes(
 ) -> BTreeMap<ChangeId, ChangeTally> {
     let mut proposals_by_node = BTreeMap::<NodeId, Vec<Proposal>>::new();
     let mut tallies = BTreeMap::<ChangeId, ChangeTally>::new();
-    for proposal @ (change_id, _) in proposals {
+    for proposal @ (change_id, outcome) in proposals {
         if let Some(group) = get_undecided_group(replica, change_id)
-            && tallies.insert(change_id, ChangeTally::default()).is_none()
+            && tallies.insert(change_id, ChangeTally { outcome, ..Default::default() }).is_none()
         {
-            for member in group.members {
+            // The leaving member's promise must neither replace a voter's, nor its stored position.
+            let needs_voters = ballot == DecisionBallot::ACTIVATION
+                && outcome.is_none()
+                && guard!("R20.activation-needs-both-voters");
+            for member in
+                group.members.into_iter().filter(|&it| !needs_voters || group.is_voter(it))
+            {
                 proposals_by_node.entry(member.node_id).or_default().push(proposal);
             }
         }
@@ -176,11 +220,6 @@ async fn collect_votes(
             (node_id, proposals, request_votes(replica, node_id, ballot, proposals).await)
         })
         .collect();
-    let policy = match ballot != DecisionBallot::ACTIVATION && guard!("R20.abort-without-witnesses")
-    {
-        true => WitnessPolicy::IfResponsive,
-        false => WitnessPolicy::Required,
-    };
     let mut positions = BTreeMap::<NodeId, VoterPosition>::new();
     // Many changes share a pair of voters, whose positions are stored once.
     let (mut attempts, mut is_pair_stored) = (FuturesUnordered::new(), BTreeMap::new());
@@ -196,24 +235,27 @@ async fn collect_votes(
                     tally.registers.extend(register.map(|register| (node_id, register)));
                 }
             }
-            Some((node_ids, is_stored)) = attempts.next() => {
-                is_pair_stored.insert(node_ids, is_stored);
+            Some((key, is_stored)) = attempts.next() => {
+                is_pair_stored.insert(key, is_stored);
             }
             else => break,
         }
-        for tally in tallies.values_mut() {
+        for (&change_id, tally) in &mut tallies {
             let node_ids = tally.list_grantors(ballot);
             tally.is_certified = match node_ids.len() {
                 REPLICA_COUNT => true,
                 QUORUM_SIZE if !guard!("R20.change") => true,
-                QUORUM_SIZE => *is_pair_stored.entry(node_ids.clone()).or_insert_with(|| {
-                    let voters = Vec::from_iter(node_ids.iter().map(|node_id| positions[node_id]));
-                    attempts.push(async move {
-                        let attempt = replica.cluster.certify_votes(&voters, policy);
-                        (node_ids, attempt.await.is_ok())
-                    });
-                    false
-                }),
+                QUORUM_SIZE => {
+                    let holders = select_holders(replica, change_id, tally.outcome);
+                    let key = (node_ids, holders);
+                    *is_pair_stored.entry(key.clone()).or_insert_with(|| {
+                        let voters = Vec::from_iter(key.0.iter().map(|node_id| positions[node_id]));
+                        attempts.push(async move {
+                            (key, store_positions(replica, &voters, holders).await)
+                        });
+                        false
+                    })
+                }
                 _ => false,
             };
         }
@@ -224,6 +266,39 @@ async fn collect_votes(
         }
     }
     tallies
+}
+
+fn select_holders(
+    replica: &Replica,
+    change_id: ChangeId,
+    outcome: Option<ChangeOutcome>,
+) -> PositionHolders {
+    // A joining node of an earlier build proposes the activation without promises.
+    match outcome != Some(ChangeOutcome::Activate)
+        && is_activation_excluded(replica, change_id)
+        && guard!("R20.abort-without-witnesses")
+    {
+        true => PositionHolders::Voters,
+        false => PositionHolders::VotersAndWitnesses,
+    }
+}
+
+/// Returns whether `holders` have stored the positions of `voters`.
+async fn store_positions(
+    replica: &Replica,
+    voters: &[VoterPosition],
+    holders: PositionHolders,
+) -> bool {
+    let cluster = &replica.cluster;
+    match holders {
+        PositionHolders::VotersAndWitnesses => {
+            cluster.certify_votes(voters, WitnessPolicy::Required).await.is_ok()
+        }
+        PositionHolders::Voters => {
+            let positions = Vec::from_iter(voters.iter().map(|voter| voter.to_witness()));
+            cluster.store_on_voters(&positions, WitnessPolicy::IfResponsive).await.is_ok()
+        }
+    }
 }
 
 async fn request_votes(

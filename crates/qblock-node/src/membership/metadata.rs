@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use qblock_encoding::is_default;
 use qblock_protocol::message::change::DecisionRegister;
 use qblock_protocol::message::position::StoredPosition;
 use qblock_protocol::message::session::LogPosition;
@@ -41,6 +42,9 @@ pub(crate) struct Decision {
     /// The group's entry with the change in progress.
     pub group: GroupEntry,
     pub register: DecisionRegister,
+    /// Whether this node has granted the joining node's ballot, which a later promise would not show.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_promised_activation: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -158,7 +158,8 @@ pub struct DecisionBallot {
 }
 
 impl DecisionBallot {
-    /// The lowest ballot, which needs no prepare. Only the joining node uses it, only to activate.
+    /// The lowest ballot. Only the joining node uses it, only to activate, and only after both
+    /// remaining members have promised it.
     pub const ACTIVATION: Self = Self { round: 0, proposer: 0 };
 }
 

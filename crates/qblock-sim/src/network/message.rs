@@ -3,10 +3,10 @@
 use std::fmt;
 use std::rc::Rc;
 
-use qblock_protocol::Method;
 use qblock_protocol::message::{
     block, change, control, pending_limit, position, repair, rows, session,
 };
+use qblock_protocol::{ChangeOutcome, Method};
 use qblock_rpc::{Frame, FrameKind};
 use serde::de::DeserializeOwned;
 
@@ -48,6 +48,13 @@ impl Message {
 
     pub fn is_reply<M: Method>(&self) -> bool {
         self.get_kind() == Some((M::ID, true))
+    }
+
+    /// Returns whether this request is phase 2 of the activation of a replica set change.
+    pub fn is_activation(&self) -> bool {
+        self.decode_request::<change::VoteOnChanges>().is_some_and(|request| {
+            request.proposals.iter().any(|&(_, outcome)| outcome == Some(ChangeOutcome::Activate))
+        })
     }
 
     pub fn decode_request<M: Method>(&self) -> Option<M> {

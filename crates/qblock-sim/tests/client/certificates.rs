@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_client::{Client, Volume};
+use qblock_node::NodeConfig;
 use qblock_protocol::message::block::{Accept, Commit, Prepare, RaiseFloor};
 use qblock_protocol::message::change::VoteOnChanges;
 use qblock_protocol::message::control::{NodeCommand, ReportResolved};
@@ -18,6 +19,7 @@ use qblock_protocol::{Ballot, BlockKey, BlockState, GroupId, Method, QUORUM_SIZE
 use qblock_sim::{
     Cluster, ClusterOptions, Message, NetworkConditions, RuleAction, RuleId, wait_until,
 };
+use rand::rngs::SmallRng;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::{
@@ -27,6 +29,7 @@ use crate::support::{
 };
 use crate::write_back::raise_credit_window;
 
+mod changes;
 mod incomplete;
 
 /// Shorter than any timeout after which a client continues without a reply.
@@ -43,7 +46,14 @@ struct Fixture<'a> {
 }
 
 fn run_fixture(scenario: impl AsyncFnOnce(&Fixture)) {
-    let options = ClusterOptions { group_count: 1, ..create_options(&[400; 8]) };
+    run_configured_fixture(|_, _| {}, scenario);
+}
+
+fn run_configured_fixture(
+    configure_node: fn(&mut NodeConfig, &mut SmallRng),
+    scenario: impl AsyncFnOnce(&Fixture),
+) {
+    let options = ClusterOptions { group_count: 1, configure_node, ..create_options(&[400; 8]) };
     run_scenario(options, create_config("first"), async |cluster, client, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
         let [first, second, third] = cluster.list_member_names(GroupId::ZERO);

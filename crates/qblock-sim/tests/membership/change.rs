@@ -19,13 +19,14 @@ use crate::support::{
     write_block,
 };
 
-const STEPS: [fn(&Message) -> bool; 7] = [
+const STEPS: [fn(&Message) -> bool; 8] = [
     Message::is_request::<OfferGroups>,
     Message::is_reply::<FetchCurrentBlock>,
     Message::is_request::<BeginChanges>,
     Message::is_reply::<BeginChanges>,
     Message::is_request::<VoteOnChanges>,
     Message::is_reply::<VoteOnChanges>,
+    Message::is_activation,
     Message::is_request::<RecordOutcomes>,
 ];
 
@@ -268,9 +269,14 @@ fn leaving_and_joining_members_keep_required_copies_but_do_not_vote_during_chang
         let roles = create_volume_and_assign_roles(&cluster).await;
         write_block(&cluster, 0).await;
         // The leaving member learns of the change from the request, and its vote decides nothing.
-        drop_requests::<VoteOnChanges>(&cluster, &roles.first);
-        drop_requests::<VoteOnChanges>(&cluster, &roles.second);
-        let voted = cluster.network().wait_for_message(Message::is_reply::<VoteOnChanges>);
+        let (network, leaving) = (cluster.network(), roles.leaving.clone());
+        let voted = network.wait_for_message({
+            let leaving = leaving.clone();
+            move |message| message.is_reply::<VoteOnChanges>() && message.is_from(&leaving)
+        });
+        network.add_rule(RuleAction::Drop, move |message| {
+            message.is_activation() && !message.is_to(&leaving)
+        });
 
         drain_node(&cluster, &roles.leaving).await;
         voted.await;
@@ -287,9 +293,10 @@ fn completes_activation_that_only_isolated_joining_node_knows_to_be_decided() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
         let roles = create_volume_and_assign_roles(&cluster).await;
         write_block(&cluster, 0).await;
-        let voted = cluster.network().wait_for_message(Message::is_reply::<VoteOnChanges>);
+        let activation = cluster.network().wait_for_message(Message::is_activation);
         drain_node(&cluster, &roles.leaving).await;
-        voted.await;
+        activation.await;
+        cluster.network().wait_for_message(Message::is_reply::<VoteOnChanges>).await;
 
         let joining = roles.joining.clone();
         cluster.network().add_rule(RuleAction::Drop, move |message| message.is_from(&joining));

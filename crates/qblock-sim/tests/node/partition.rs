@@ -246,11 +246,11 @@ async fn activate_change_without_two_members(cluster: &Cluster) -> ([String; 2],
     let joining = (cluster.list_node_names().into_iter())
         .find(|name| ![&leaving, &informed, &uninformed].contains(&name))
         .unwrap();
-    let vote = cluster.network().wait_for_message(|message| message.is_request::<VoteOnChanges>());
+    let vote = cluster.network().wait_for_message(|message| message.is_activation());
     let uninformed_names = [uninformed, joining];
     let (names, has_voting_begun) = (uninformed_names.clone(), Cell::new(false));
     cluster.network().add_rule(RuleAction::Drop, move |message| {
-        has_voting_begun.set(has_voting_begun.get() || message.is_request::<VoteOnChanges>());
+        has_voting_begun.set(has_voting_begun.get() || message.is_activation());
         has_voting_begun.get()
             && !message.sender.starts_with("gateway")
             && names.iter().any(|name| message.is_to(name))

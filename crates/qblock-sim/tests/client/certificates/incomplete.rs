@@ -4,12 +4,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::join;
+use qblock_protocol::BlockKey;
 use qblock_protocol::message::block::{Accept, Commit};
-use qblock_protocol::message::change::VoteOnChanges;
-use qblock_protocol::message::control::NodeCommand;
-use qblock_protocol::{BlockKey, GroupEntry, GroupId};
 use qblock_quorum::WitnessPolicy;
-use qblock_sim::{Message, RuleAction, RuleId, wait_until};
+use qblock_sim::{RuleAction, RuleId, wait_until};
 use tokio::time::sleep;
 
 use super::{Fixture, assert_pending, run_fixture};
@@ -20,7 +18,7 @@ use crate::support::{
 
 impl Fixture<'_> {
     /// Drops all messages between `names` and the other processes.
-    fn isolate_processes(&self, names: &[&str]) -> RuleId {
+    pub(super) fn isolate_processes(&self, names: &[&str]) -> RuleId {
         let names = Vec::from_iter(names.iter().map(ToString::to_string));
         self.cluster.network().add_rule(RuleAction::Drop, move |message| {
             names.iter().any(|name| message.is_from(name))
@@ -38,7 +36,7 @@ impl Fixture<'_> {
 
     /// Runs `read` while only the first voter, the third member and the client `second` reach each
     /// other. Then stops the latter two, and restores the voter's machine to before `read`.
-    async fn read_and_restore_voter(&self, read: impl Future<Output = ()>) {
+    pub(super) async fn read_and_restore_voter(&self, read: impl Future<Output = ()>) {
         let Self { cluster, voters: [name, _], third, .. } = self;
         let image = cluster.take_machine_image(name);
         let rule_id = self.isolate_processes(&[name, third, "second"]);
@@ -64,20 +62,6 @@ impl Fixture<'_> {
             state.map(drop).ok_or(format!("{name} lacks key={key}"))
         })
         .await;
-    }
-
-    fn get_group(&self, name: &str) -> GroupEntry {
-        *self.cluster.get_node(name).unwrap().cluster().state().get_group(GroupId::ZERO).unwrap()
-    }
-
-    async fn wait_for_outcome(&self, name: &str) -> GroupEntry {
-        wait_until(TIMEOUT, || {
-            let is_decided =
-                self.cluster.get_node(name).is_some() && self.get_group(name).change.is_none();
-            is_decided.then_some(()).ok_or(format!("{name} knows no outcome"))
-        })
-        .await;
-        self.get_group(name)
     }
 }
 
@@ -130,33 +114,6 @@ fn keeps_unchanged_discard_after_restore_has_hidden_dead_write() {
 
         let content = fixture.read_without_restored_voter(STRIPE).await;
         assert!(content == [0; BLOCK as usize], "the acknowledged discard is lost");
-    });
-}
-
-/// An open bug: an abort without witnesses is final. See `journal/reads-without-witnesses.md`.
-#[test]
-#[should_panic(expected = "the change has two outcomes")]
-fn keeps_outcome_of_change_after_restore_of_member_that_has_aborted_it() {
-    run_fixture(async |fixture @ Fixture { cluster, voters, third, .. }| {
-        let network = cluster.network();
-        let (members, name) = (cluster.list_member_names(GroupId::ZERO), voters[1].clone());
-        // The joining node's activation reaches only the second voter.
-        let rule_id = network.add_rule(RuleAction::Drop, move |message| {
-            message.is_request::<VoteOnChanges>()
-                && !members.iter().any(|it| message.is_from(it))
-                && !message.is_to(&name)
-        });
-        let activation = network.wait_for_message(Message::is_reply::<VoteOnChanges>);
-        cluster.administer_node(third, NodeCommand::Drain).await.unwrap();
-        activation.await;
-        let mut aborted = None;
-        let abort = async { aborted = Some(fixture.wait_for_outcome(third).await) };
-        fixture.read_and_restore_voter(abort).await;
-
-        network.remove_rule(rule_id);
-
-        let (aborted, decided) = (aborted.unwrap(), fixture.wait_for_outcome(&voters[1]).await);
-        assert_eq!(decided.members, aborted.members, "the change has two outcomes");
     });
 }
 
