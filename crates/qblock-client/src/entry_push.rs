@@ -9,16 +9,21 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, select};
 use qblock_protocol::message::session::PushSignedState;
-use qblock_protocol::{GroupEntry, GroupId, NodeId, NodeMode, SignedUpdate, VolumeId, is_majority};
+use qblock_protocol::timeouts::{CALL_TIMEOUT, MAX_RETRY_DELAY};
+use qblock_protocol::{
+    GroupEntry, GroupId, Liveness, Member, NodeId, NodeMode, SignedUpdate, VolumeId, guard,
+    is_majority,
+};
 use qblock_quorum::Cluster;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::context::ClientContext;
 use crate::shared_call::SharedCall;
 
-/// Without a limit, one unavailable group would block every failover, and full disks every open.
+/// Limits the wait for a claim, and a takeover's wait for the nodes that the leader lists as down.
+/// Without it, one unavailable group would delay every failover, and full disks would block every open.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time after which a claim is offered to all groups instead of one.
 const FALLBACK_DELAY: Duration = Duration::from_millis(500);
@@ -32,22 +37,21 @@ pub(crate) struct FencePushes {
 
 impl ClientContext {
     /// Sends the volume's cached entry to all nodes. Returns whether a majority of every group has stored
-    /// it within `PUSH_TIMEOUT`.
+    /// it. A group without one has no further member that this client can reach.
     pub async fn push_fence(self: &Rc<Self>, volume_id: VolumeId) -> bool {
         self.fence_pushes.volume_ids.borrow_mut().insert(volume_id);
-        // The push serves other volumes too, so the timeout of this one must not cancel it.
+        // The push serves other volumes too, so the end of this caller must not cancel it.
         let context = Rc::clone(self);
         let task = spawn_local(async move {
             let FencePushes { volume_ids, call } = &context.fence_pushes;
             let push_entries = async {
                 let updates =
                     context.cluster.select_volume_proofs(&Vec::from_iter(volume_ids.take()));
-                let push = push_to_every_group(&context.cluster, updates);
-                timeout(PUSH_TIMEOUT, push).await == Ok(true)
+                push_to_every_group(&context.cluster, updates).await
             };
             call.run_call(push_entries).await
         });
-        matches!(timeout(PUSH_TIMEOUT, task).await, Ok(Ok(true)))
+        matches!(task.await, Ok(true))
     }
 }
 
@@ -56,7 +60,7 @@ pub(crate) async fn push_to_any_group(cluster: &Rc<Cluster>, update: SignedUpdat
     let request = Rc::new(PushSignedState { updates: vec![update] });
     let push_to_nodes = async |node_ids| {
         let (mut replies, mut stored_ids) =
-            (start_pushes(cluster, node_ids, &request), BTreeSet::new());
+            (start_pushes(cluster, node_ids, &request, Duration::ZERO), BTreeSet::new());
         while let Some(node_id) = replies.recv().await {
             stored_ids.insert(node_id);
             if cluster.state().iter_groups().any(|(_, group)| has_majority(group, &stored_ids)) {
@@ -78,37 +82,56 @@ pub(crate) async fn push_to_any_group(cluster: &Rc<Cluster>, update: SignedUpdat
     timeout(PUSH_TIMEOUT, push).await == Ok(true)
 }
 
-/// Returns `true` once a majority of every group has stored `updates`, and `false` once that has failed.
+/// Returns whether a majority of every group has stored `updates`.
+///
+/// It waits for a member that is up until its calls have failed for `CALL_TIMEOUT`, in which its heartbeats
+/// also fetch the entries. The leader does not reach any other member, which gets `PUSH_TIMEOUT`.
 async fn push_to_every_group(cluster: &Rc<Cluster>, updates: Vec<SignedUpdate>) -> bool {
     let request = Rc::new(PushSignedState { updates });
-    let mut replies = start_pushes(cluster, list_node_ids(cluster), &request);
-    let (mut stored_ids, mut group_index) = (BTreeSet::new(), 0);
+    let retry_duration = guard!("W8.repeat-push", CALL_TIMEOUT, else Duration::ZERO);
+    let mut replies = start_pushes(cluster, list_node_ids(cluster), &request, retry_duration);
+    let deadline = Instant::now() + PUSH_TIMEOUT;
+    let (mut stored_ids, mut group_index, mut is_complete) = (BTreeSet::new(), 0, true);
     loop {
         let group = cluster.state().get_group(GroupId::new(group_index)).copied();
-        match group {
-            None => return true,
-            Some(group) if has_majority(&group, &stored_ids) => group_index += 1,
-            Some(_) => match replies.recv().await {
-                Some(node_id) => _ = stored_ids.insert(node_id),
-                None => return false,
-            },
+        let Some(group) = group else { return is_complete };
+        while !has_majority(&group, &stored_ids) {
+            let is_awaited = |member: &Member| {
+                !stored_ids.contains(&member.node_id) && is_node_up(cluster, member.node_id)
+            };
+            let reply = if guard!("W8.await-up-member") && group.members.iter().any(is_awaited) {
+                replies.recv().await
+            } else {
+                timeout_at(deadline, replies.recv()).await.unwrap_or(None)
+            };
+            let Some(node_id) = reply else { break };
+            stored_ids.insert(node_id);
         }
+        is_complete &= has_majority(&group, &stored_ids);
+        group_index += 1;
     }
 }
 
-/// Yields each node that has stored the request. The calls continue after the receiver is dropped.
+/// Yields each node that has stored the request. A failed call to a node that is up is repeated for
+/// `retry_duration`. The calls continue after the receiver is dropped.
 fn start_pushes(
     cluster: &Rc<Cluster>,
     node_ids: Vec<NodeId>,
     request: &Rc<PushSignedState>,
+    retry_duration: Duration,
 ) -> mpsc::UnboundedReceiver<NodeId> {
     let (cluster, request) = (Rc::clone(cluster), Rc::clone(request));
     let (sender, receiver) = mpsc::unbounded_channel();
+    let retry_deadline = Instant::now() + retry_duration;
     spawn_local(async move {
         let push_to_node = async |node_id| {
-            if matches!(cluster.call_node(node_id, &*request).await, Ok(true)) {
-                sender.send(node_id).ok();
+            while !matches!(cluster.call_node(node_id, &*request).await, Ok(true)) {
+                if Instant::now() >= retry_deadline || !is_node_up(&cluster, node_id) {
+                    return;
+                }
+                sleep(MAX_RETRY_DELAY).await;
             }
+            sender.send(node_id).ok();
         };
         futures::stream::iter(node_ids).for_each_concurrent(None, push_to_node).await;
     });
@@ -122,6 +145,10 @@ fn list_node_ids(cluster: &Cluster) -> Vec<NodeId> {
         .filter(|node| node.mode != NodeMode::Removed)
         .map(|node| node.node_id)
         .collect()
+}
+
+fn is_node_up(cluster: &Cluster, node_id: NodeId) -> bool {
+    cluster.state().get_node(node_id).is_some_and(|node| node.liveness == Liveness::Up)
 }
 
 fn has_majority(group: &GroupEntry, node_ids: &BTreeSet<NodeId>) -> bool {

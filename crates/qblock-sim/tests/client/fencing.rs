@@ -42,6 +42,33 @@ async fn assert_fence_fails(cluster: &Cluster, command: VolumeCommand, expects_c
     assert_eq!(is_committed, expects_commit);
 }
 
+/// The holder and the two nodes cannot tell this partition from an outage of the controllers (W8).
+#[test]
+fn keeps_write_of_cut_off_holder_after_takeover_until_new_holder_reads_its_group() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        let is_inside = |name: &str| ["first", "node-0", "node-1"].contains(&name);
+        let add_partition = |exempt_name: &'static str| {
+            cluster.network().add_rule(RuleAction::Drop, move |message| {
+                is_inside(&message.sender) != is_inside(&message.receiver)
+                    && !(message.is_from(exempt_name) || message.is_to(exempt_name))
+            })
+        };
+        let rule_id = add_partition("");
+        let second = open_as(cluster, "second", "disk").await;
+        second.attach().await.unwrap();
+        let data = write_data(&volume, 0, BLOCK, 2).await;
+        cluster.network().remove_rule(rule_id);
+        add_partition("second");
+
+        assert_content(&second, 0, &data).await;
+
+        volume.write(0, generate_data(3, BLOCK)).await.unwrap_err();
+        assert_content(&second, 0, &data).await;
+        cluster.network().remove_faults();
+    });
+}
+
 #[test]
 fn creates_no_snapshot_while_holder_is_cut_off_with_majority() {
     run_on_three_nodes(async |cluster, _, volume| {
@@ -261,6 +288,16 @@ fn check_dead_holders_write(delay_reader: impl AsyncFnOnce(&Rc<Cluster>)) {
 }
 
 fn check_last_write_of_dead_holder(prepare_write: impl AsyncFnOnce(&Rc<Cluster>)) {
+    read_around_dead_write("gateway-1", prepare_write, async |_, value| assert_eq!(value, 0));
+}
+
+/// Leaves a write of the killed `gateway-0` on `node-2`, and reads its page through `reader_name` while
+/// that node is down. `check_value` gets the result of another read, after the node's return.
+fn read_around_dead_write(
+    reader_name: &str,
+    prepare_write: impl AsyncFnOnce(&Rc<Cluster>),
+    check_value: impl AsyncFnOnce(&Rc<Cluster>, u64),
+) {
     let options = ClusterOptions {
         node_slot_counts: vec![100; 3],
         group_count: 1,
@@ -271,7 +308,7 @@ fn check_last_write_of_dead_holder(prepare_write: impl AsyncFnOnce(&Rc<Cluster>)
         cluster.create_volume("disk", false).await.unwrap();
         cluster.read("gateway-1", "disk", 0..1).await.unwrap();
         prepare_write(&cluster).await;
-        network.add_rule(RuleAction::Drop, |message| {
+        let rule_id = network.add_rule(RuleAction::Drop, |message| {
             message.is_from("gateway-0")
                 && message.is_request::<Accept>()
                 && !message.is_to("node-2")
@@ -283,7 +320,11 @@ fn check_last_write_of_dead_holder(prepare_write: impl AsyncFnOnce(&Rc<Cluster>)
         assert_eq!(entries[1].1.record.kind, RecordKind::Payload, "entries={entries:?}");
         cluster.kill_process("gateway-0");
         cluster.kill_process("node-2");
-        let read = cluster.read("gateway-1", "disk", 16..17);
+        network.remove_rule(rule_id);
+        if reader_name == "gateway-0" {
+            cluster.start_process(reader_name);
+        }
+        let read = cluster.read(reader_name, "disk", 16..17);
         cluster.resume_process("gateway-1");
         assert_eq!(read.await.unwrap(), [0]);
 
@@ -295,7 +336,36 @@ fn check_last_write_of_dead_holder(prepare_write: impl AsyncFnOnce(&Rc<Cluster>)
         });
         sleep(Duration::from_secs(10)).await;
 
-        assert_eq!(cluster.read("gateway-1", "disk", 16..17).await.unwrap(), [0]);
+        check_value(&cluster, cluster.read(reader_name, "disk", 16..17).await.unwrap()[0]).await;
+    });
+}
+
+async fn stop_controllers_under_holder(cluster: &Rc<Cluster>) {
+    obtain_credits(cluster, "disk").await;
+    kill_controllers(cluster);
+}
+
+#[test]
+fn keeps_dead_holders_write_once_reader_without_leader_has_seen_it() {
+    read_around_dead_write("gateway-1", stop_controllers_under_holder, async |cluster, value| {
+        assert_ne!(value, 0);
+        cluster.network().remove_faults();
+        cluster.kill_process("node-2");
+        assert_eq!(cluster.read("gateway-1", "disk", 16..17).await.unwrap(), [value]);
+
+        cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+        cluster.start_process("gateway-0");
+
+        assert_eq!(cluster.read("gateway-0", "disk", 16..17).await.unwrap(), [value]);
+    });
+}
+
+/// An open bug: see `journal/review-of-late-writes.md`.
+#[test]
+#[should_panic(expected = "the predecessor's write has appeared")]
+fn hides_dead_holders_write_from_its_gateway_after_restart_without_leader() {
+    read_around_dead_write("gateway-0", stop_controllers_under_holder, async |_, value| {
+        assert!(value == 0, "the predecessor's write has appeared: value={value}");
     });
 }
 

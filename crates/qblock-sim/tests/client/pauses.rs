@@ -3,9 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use qblock_protocol::message::block::Accept;
-use qblock_protocol::message::control::AttachWriter;
+use qblock_protocol::message::control::{AttachWriter, FenceSilentHolder};
+use qblock_protocol::message::session::PushSignedState;
+use qblock_protocol::{BlockIndex, BlockKey, LayerId};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
@@ -75,8 +77,33 @@ fn repeats_read_and_block_status_whose_quorum_returns_during_pause() {
     });
 }
 
-/// Resumes the gateway directly after a takeover that most nodes have missed.
-fn check_waiting_writes_after_takeover(is_leader_reachable: bool) {
+/// Keeps the nodes from passing entries to each other.
+fn separate_nodes(cluster: &Cluster) {
+    cluster.network().add_rule(RuleAction::Drop, |message| {
+        message.sender.starts_with("node") && message.receiver.starts_with("node")
+    });
+}
+
+/// Asserts that two members of every group refuse the attach epoch that has ended uncleanly.
+fn assert_majorities_fenced(cluster: &Cluster) {
+    let state = cluster.borrow_state();
+    let old_epoch = state.find_volume(VOLUME).unwrap().unclean_epoch.unwrap();
+    let is_fenced = |name: &&String| {
+        let node = cluster.get_node(name).unwrap();
+        node.cluster().state().find_volume(VOLUME).unwrap().attach_epoch > old_epoch
+    };
+    for (group_id, _) in state.iter_groups() {
+        let fenced_count = cluster.list_member_names(group_id).iter().filter(is_fenced).count();
+        assert!(fenced_count >= 2, "group_id={group_id} fenced_count={fenced_count}");
+    }
+}
+
+/// Resumes the gateway directly after a takeover that most nodes have missed. `inject_fault` runs during
+/// the takeover.
+fn check_waiting_writes_after_takeover(
+    is_leader_reachable: bool,
+    inject_fault: impl AsyncFnOnce(&Rc<Cluster>),
+) {
     let options = ClusterOptions { gateway_count: 2, ..create_options(&[200; 6]) };
     Cluster::run(options, async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
@@ -93,14 +120,17 @@ fn check_waiting_writes_after_takeover(is_leader_reachable: bool) {
                 || (message.is_to(GATEWAY) && !is_leader_reachable);
             is_cut_off && message.sender.starts_with("controller")
         });
-        cluster.write("gateway-1", VOLUME, 0..1).await.unwrap();
-        cluster.network().add_rule(RuleAction::Drop, |message| {
-            message.sender.starts_with("node") && message.receiver.starts_with("node")
-        });
+        let resume_after_takeover = async {
+            cluster.write("gateway-1", VOLUME, 0..1).await.unwrap();
+            assert_majorities_fenced(&cluster);
+            separate_nodes(&cluster);
+            cluster.resume_process(GATEWAY);
+            join_all(writes).await
+        };
 
-        cluster.resume_process(GATEWAY);
+        let ((), results) = join(inject_fault(&cluster), resume_after_takeover).await;
 
-        let applied_count = join_all(writes).await.into_iter().flatten().count();
+        let applied_count = results.into_iter().flatten().count();
         assert!(applied_count == 0, "waiting writes followed the takeover: {applied_count}");
         cluster.network().remove_faults();
     });
@@ -108,10 +138,40 @@ fn check_waiting_writes_after_takeover(is_leader_reachable: bool) {
 
 #[test]
 fn refuses_writes_that_have_waited_through_pause_and_takeover() {
-    check_waiting_writes_after_takeover(true);
+    check_waiting_writes_after_takeover(true, async |_| {});
 }
 
 #[test]
 fn refuses_writes_that_have_waited_through_takeover_without_reaching_leader() {
-    check_waiting_writes_after_takeover(false);
+    check_waiting_writes_after_takeover(false, async |_| {});
+}
+
+#[test]
+fn refuses_waiting_writes_after_takeover_whose_fence_is_delayed() {
+    check_waiting_writes_after_takeover(false, async |cluster| {
+        let volume_id = cluster.borrow_state().find_volume(VOLUME).unwrap().volume_id;
+        let key = BlockKey { volume_id, block_index: BlockIndex::ZERO, layer_id: LayerId::ZERO };
+        // The new writer's own request needs these nodes to have the fence.
+        let member_names = cluster.list_member_names(cluster.compute_group_id(key));
+        let network = cluster.network();
+        separate_nodes(cluster);
+        let rule_id = network.add_rule(RuleAction::Hold, move |message| {
+            message.is_request::<PushSignedState>()
+                && !member_names.iter().any(|name| message.is_to(name))
+        });
+        network.wait_for_message(Message::is_reply::<AttachWriter>).await;
+        sleep(Duration::from_secs(3)).await;
+        network.remove_rule(rule_id);
+    });
+}
+
+#[test]
+fn refuses_waiting_writes_after_takeover_during_restart_of_nodes() {
+    check_waiting_writes_after_takeover(false, async |cluster| {
+        cluster.network().wait_for_message(Message::is_reply::<FenceSilentHolder>).await;
+        let node_names = cluster.list_node_names();
+        node_names.iter().for_each(|name| cluster.kill_process(name));
+        sleep(Duration::from_secs(1)).await;
+        node_names.iter().for_each(|name| cluster.start_process(name));
+    });
 }

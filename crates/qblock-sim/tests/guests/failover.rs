@@ -1,5 +1,6 @@
 //! A guest is replaced on another gateway, and the old one returns.
 
+use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::control::Heartbeat;
 use qblock_protocol::message::session::PushSignedState;
 use qblock_protocol::{BlockIndex, BlockKey, LayerId};
@@ -395,6 +396,33 @@ fn refuses_resent_write_of_revoked_id_on_multi_attach_volume() {
             assert_eq!(other_guest.read(0).await, Ok(value));
         },
     );
+}
+
+/// A resent write is a second write, whether or not its original has taken effect.
+#[test]
+fn applies_resent_write_for_all_guests_of_multi_attach_volume() {
+    for &naming in NAMINGS {
+        Fleet::run(
+            FleetOptions { is_multi_attach: true, ..FleetOptions::new(naming) },
+            async |fleet| {
+                let other_guest = fleet.start_writer(1).await;
+                let guest = fleet.start_writer(0).await;
+                fleet.block_messages(0, RuleAction::Drop, Message::is_reply::<Accept>);
+                let write = guest.write(0);
+                sleep(SHORT_DELAY).await;
+                fleet.kill_gateway(0);
+                let original_value = other_guest.read(0).await.unwrap();
+                other_guest.write(0).await.unwrap();
+
+                recover(fleet).await;
+
+                assert_eq!(write.await, Ok(original_value));
+                for guest in [guest, other_guest] {
+                    assert_eq!(guest.read(0).await, Ok(original_value));
+                }
+            },
+        );
+    }
 }
 
 #[test]
