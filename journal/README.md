@@ -33,6 +33,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [claims-in-the-catalog](claims-in-the-catalog.md): Attachment IDs and claims in the volume's entry (W1 to W9).
 - [claims-in-the-gateway](claims-in-the-gateway.md): How the gateway and the client keep and report their claims.
 - [idle-guests-by-bare-name](idle-guests-by-bare-name.md): What protects a guest that has no connection and no ID.
+- [review-of-late-writes](review-of-late-writes.md): Which late, dropped and repeated writes no protocol can avoid.
 - [attachments](attachments.md): The attach epoch, its hand-over and the unclean mark. **Partly replaced:** the protection after forced commands, by [claims-in-the-catalog](claims-in-the-catalog.md).
 - [fences-and-open-volumes](fences-and-open-volumes.md): The fence precedes a snapshot or revert; open volumes and locks. **Partly replaced:** open records and locks, by [claims-in-the-catalog](claims-in-the-catalog.md); the replay of old commands, by [logged-effects](logged-effects.md).
 - [clients-of-ended-sessions](clients-of-ended-sessions.md): A file per connection, and recognition of the client's process. **Replaced** by [claims-in-the-gateway](claims-in-the-gateway.md).

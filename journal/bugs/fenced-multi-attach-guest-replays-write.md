@@ -1,5 +1,7 @@
 # A fenced multi-attach guest resends its write
 
+[The review of late writes](../review-of-late-writes.md) has the present state and tests.
+
 Open. Found by an independent model-run test of the connectors.
 
 ## Symptom

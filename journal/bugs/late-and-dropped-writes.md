@@ -1,5 +1,7 @@
 # Late and dropped writes
 
+[The review of late writes](../review-of-late-writes.md) has the present state and tests.
+
 The first two were found by a model-run review of the journal of 965defd, the third by an independent model-run test.
 
 | Symptom | Cause | Fix |

@@ -1,5 +1,7 @@
 # Leaderless reader sees dead write
 
+[The review of late writes](../review-of-late-writes.md) has the present state and tests.
+
 Found by a model-run review of the journal of 965defd.
 
 ## Symptom

@@ -1,5 +1,7 @@
 # A paused gateway writes after a takeover
 
+[The review of late writes](../review-of-late-writes.md) has the present state and tests.
+
 Found by an independent model-run test of the core. 0.2.0 has it too.
 
 ## Symptom and cause

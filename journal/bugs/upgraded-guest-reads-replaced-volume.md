@@ -1,5 +1,7 @@
 # A client that has been idle since the upgrade reads another volume of its export's name
 
+[The review of late writes](../review-of-late-writes.md) has the present state and tests.
+
 Found by an independent model-run test of the clients, in three forms. The first is fixed.
 
 ## Symptom
