@@ -45,6 +45,11 @@ pub enum VolumeError {
     #[error("the volume was transferred to this client after it was opened; open it again")]
     StaleHandle,
     #[error(
+        "volume {name:?} was reverted under a client of this name; stop its clients here, run `qblock \
+         volume unlock` if the volume lists their claim, and open it again"
+    )]
+    Reverted { name: String },
+    #[error(
         "the request's connection has closed, or another client took the volume over while it waited{}",
         .holder_name.as_ref().map(|name| format!("; {name:?} holds it")).unwrap_or_default()
     )]
@@ -112,6 +117,7 @@ impl VolumeError {
             Self::ReadOnly
             | Self::ReadOnlyClient
             | Self::StaleHandle
+            | Self::Reverted { .. }
             | Self::Refused(
                 ControlError::VolumeInUse { .. }
                 | ControlError::AccessRefused(_)

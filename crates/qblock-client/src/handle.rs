@@ -35,7 +35,7 @@ impl Identity {
 pub(crate) struct HandleState {
     context: Rc<ClientContext>,
     pub volume_id: VolumeId,
-    /// Only an unlock replaces it.
+    /// Only a read-only client replaces it, once the controllers have ended its claim.
     pub identity: RefCell<Identity>,
     /// Whether the handle's user reconnects and resends its requests by itself.
     pub is_reconnecting: bool,

@@ -137,6 +137,16 @@ impl Client {
             }
             if !volume.is_read_only() {
                 self.fence_silent_holder(&state).await;
+                // The leader has not recorded whether the holder continues beside this client (W3).
+                if let Some(claim) =
+                    identity.as_claim().filter(|_| has_leader && context.is_gateway())
+                    && let Ok(entry) = context.get_volume(target.volume_id)
+                    && self.has_rival_holder(&entry)
+                    && self.cluster().has_unchecked_holder(&entry)
+                    && guard!("W3.unchecked-holder-displaces-open")
+                {
+                    self.record_leaderless_open(claim, &entry).await;
+                }
             }
             return Ok(volume);
         }

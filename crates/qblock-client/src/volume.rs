@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{ExportTarget, VolumeEntry, VolumeId, compute_device_bytes, guard};
+use qblock_protocol::{ExportTarget, Revision, VolumeEntry, VolumeId, compute_device_bytes, guard};
 use qblock_quorum::{QuorumError, ReadTarget};
 use tokio::time::Instant;
 
@@ -40,6 +40,7 @@ pub struct Volume {
     state: Rc<VolumeState>,
     target: ReadTarget,
     initial_size_bytes: u64,
+    initial_revert_revision: Revision,
     handle: Rc<HandleState>,
     /// Whether the previous read fell through to the parent snapshot.
     is_parent_expected: Cell<bool>,
@@ -81,6 +82,7 @@ impl Volume {
             state,
             target,
             initial_size_bytes: find_size(entry, target).expect("the entry has the target"),
+            initial_revert_revision: entry.revert_revision,
             handle,
             is_parent_expected: Cell::new(true),
             last_change_list: Cell::new(None),
@@ -295,6 +297,21 @@ impl Volume {
         self.handle.get_attachment_id().map_or(Ok(()), |id| self.state.check_attachment_id(id))
     }
 
+    /// The user's cache has blocks from before a revert, which must not mix with later ones (W3). A
+    /// later handle has such a user only if it is a reconnection.
+    fn check_not_reverted(&self) -> Result<(), VolumeError> {
+        let (identity, state) = (self.handle.identity.borrow(), self.state.context.cluster.state());
+        if let Some(claim) = identity.as_claim().filter(|_| !self.is_read_only())
+            && let Some(entry) = state.get_volume(self.volume_id())
+            && claim.precedes_revert(entry)
+            && (self.handle.is_reconnecting || self.initial_revert_revision < entry.revert_revision)
+            && guard!("W3.reverted-claim-reads-nothing")
+        {
+            return Err(VolumeError::Reverted { name: entry.name.clone() });
+        }
+        Ok(())
+    }
+
     async fn run_read<T>(
         &self,
         range: &Range<u64>,
@@ -315,6 +332,7 @@ impl Volume {
             if guard!("W1.revoked-id-reads-nothing") {
                 self.check_attachment_id()?;
             }
+            self.check_not_reverted()?;
             // The read can reveal a holder that had died before it (R5). One that the second read
             // reveals was alive after the request's start.
             if is_final

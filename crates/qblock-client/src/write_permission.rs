@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{AccessRefusal, ClaimState, VolumeEntry, guard};
+use qblock_protocol::{AccessRefusal, VolumeEntry, guard};
 use tokio::time::Instant;
 
 use crate::attachment::Attachment;
@@ -75,8 +75,7 @@ impl VolumeState {
 
     fn check_request(&self, stamp: &RequestStamp, entry: &VolumeEntry) -> Result<(), VolumeError> {
         let RequestStamp { handle, identity, .. } = stamp;
-        let identity = guard!("W3.request-keeps-its-claim", identity.clone(), else handle.identity.borrow().clone());
-        self.check_identity(&identity, entry).map_err(ControlError::AccessRefused)?;
+        self.check_identity(identity, entry).map_err(ControlError::AccessRefused)?;
         if !self.is_request_current(stamp) {
             let holder = entry.holder.as_ref().filter(|&holder| *holder != self.context.holder);
             return Err(VolumeError::StaleRequest {
@@ -108,10 +107,6 @@ impl VolumeState {
                 if self.context.is_gateway() {
                     entry.check_gateway_permitted(client_name)?;
                 }
-            }
-            Err(AccessRefusal::StaleClaim { state: ClaimState::Locked, .. }) => {
-                claim.refused_epoch.set(Some(entry.attach_epoch));
-                return result;
             }
             result => result?,
         }

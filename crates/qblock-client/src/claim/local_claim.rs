@@ -5,8 +5,8 @@ use std::rc::{Rc, Weak};
 
 use qblock_protocol::message::control::{ClaimChange, ClaimStatus};
 use qblock_protocol::{
-    AccessRefusal, AttachEpoch, Claim, ClaimId, ClaimState, ClientHistory, ClusterState,
-    ExportTarget, Revision, VolumeEntry, guard,
+    AccessRefusal, Claim, ClaimId, ClaimState, ClientHistory, ClusterState, ExportTarget, Revision,
+    VolumeEntry, guard,
 };
 
 use super::store::ClaimRecord;
@@ -23,13 +23,6 @@ pub(crate) enum Validity {
     Locked,
     /// The claim has left the table, and the catalog has it no longer or never will.
     Ended,
-}
-
-/// The end of the latest handle whose user is lost, and the open of the newest one that has written.
-#[derive(Default)]
-struct Losses {
-    loss_sequence: Cell<u64>,
-    writer_sequence: Cell<u64>,
 }
 
 pub(crate) struct LocalClaim {
@@ -50,12 +43,14 @@ pub(crate) struct LocalClaim {
     /// Whether the claim was reported only after its name had got another target. The copies of that
     /// volume's entry can lack it, so it stays in the claim file.
     pub(super) is_late: Cell<bool>,
-    /// The attach epoch in which the claim's lock has last refused a write.
-    pub refused_epoch: Cell<Option<AttachEpoch>>,
+    /// The lowest revision of the entry under which a client can have read. `None` before the first one can.
+    pub(super) start_revision: Cell<Option<Revision>>,
     handles: RefCell<Vec<Weak<HandleState>>>,
     client_history: Cell<ClientHistory>,
-    /// Of all handles, and of the reconnecting ones.
-    losses: [Losses; 2],
+    /// The end of the latest handle whose user is lost.
+    loss_sequence: Cell<u64>,
+    /// The open of the newest handle that has written.
+    writer_sequence: Cell<u64>,
 }
 
 impl LocalClaim {
@@ -74,10 +69,11 @@ impl LocalClaim {
             may_be_recorded: Cell::new(false),
             record: Cell::new(None),
             is_late: Cell::new(false),
-            refused_epoch: Cell::new(None),
+            start_revision: Cell::new(None),
             handles: RefCell::default(),
             client_history: Cell::new(client_history),
-            losses: Default::default(),
+            loss_sequence: Cell::new(0),
+            writer_sequence: Cell::new(0),
         })
     }
 
@@ -125,14 +121,8 @@ impl LocalClaim {
         is_changed
     }
 
-    fn select_losses(&self, is_reconnecting: bool) -> &[Losses] {
-        &self.losses[..=usize::from(is_reconnecting && guard!("W2.reconnecting-writer-ends-loss"))]
-    }
-
     pub fn record_loss(&self, sequence: u64, is_reconnecting: bool) {
-        for losses in self.select_losses(is_reconnecting) {
-            losses.loss_sequence.update(|latest| latest.max(sequence));
-        }
+        self.loss_sequence.update(|latest| latest.max(sequence));
         if is_reconnecting {
             self.extend_history(ClientHistory::Lost);
         }
@@ -144,16 +134,25 @@ impl LocalClaim {
     }
 
     pub fn record_writer(&self, handle: &HandleState) {
-        for losses in self.select_losses(handle.is_reconnecting) {
-            losses.writer_sequence.update(|newest| newest.max(handle.open_sequence));
-        }
+        self.writer_sequence.update(|newest| newest.max(handle.open_sequence));
     }
 
-    /// Only a write of a later handle ends a loss. A later open can be an inspection, and a handle that
-    /// does not reconnect is not the return of one that does (W2).
+    /// Only a write of a later handle ends a loss, because a later open can be an inspection. No write
+    /// ends that of a reconnecting client, because it can be a tool's beside an idle guest (W2).
     pub(super) fn has_lost_client(&self) -> bool {
         guard!("W2.lost-client-keeps-claim")
-            && self.losses.iter().any(|it| it.loss_sequence.get() > it.writer_sequence.get())
+            && (self.loss_sequence.get() > self.writer_sequence.get()
+                || (self.client_history.get() == ClientHistory::Lost
+                    && guard!("W2.only-unlock-ends-reconnecting-loss")))
+    }
+
+    pub(super) fn lower_start_revision(&self, revision: Revision) {
+        self.start_revision.update(|start| Some(start.unwrap_or(revision).min(revision)));
+    }
+
+    /// Returns whether a client of this claim can have read the head before its latest revert (W3).
+    pub fn precedes_revert(&self, entry: &VolumeEntry) -> bool {
+        self.start_revision.get().is_some_and(|revision| revision < entry.revert_revision)
     }
 
     /// A handle that cannot reconnect keeps its refusal without the claim.
@@ -188,6 +187,7 @@ impl LocalClaim {
 
     /// Records an open without the leader, under the entry with `entry_revision`.
     pub fn record_leaderless_open(&self, entry_revision: Revision) {
+        self.lower_start_revision(entry_revision);
         let entry_revision = guard!("W5.late-claim-is-checked", entry_revision, else Revision::MAX);
         let status = self.unreported_status.get().filter(|_| self.has_unreported_open());
         self.set_status(status.unwrap_or(ClaimStatus::Opened { entry_revision }));
@@ -209,6 +209,7 @@ impl LocalClaim {
             self.record_earlier_loss(recorded.client_history);
         }
         self.extend_history(recorded.client_history);
+        self.lower_start_revision(recorded.revision);
         self.may_be_recorded.set(true);
         let entry = entry.filter(|entry| entry.find_claim(recorded.claim_id).is_some());
         self.record.set(entry.map(ClaimRecord::new));

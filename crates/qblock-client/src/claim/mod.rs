@@ -215,37 +215,27 @@ impl ClientContext {
         successors.iter().for_each(|claim| self.insert_claim(claim));
     }
 
-    /// Gives a new claim to the handles of `ended`, which the catalog has ended, if they may continue.
-    /// Their earlier requests keep `ended`.
+    /// Gives a new claim to the handles of `ended` if they are a read-only client's. The controllers end
+    /// such a claim when its session is silent.
     fn create_successor(&self, ended: &LocalClaim, state: &ClusterState) -> Option<Rc<LocalClaim>> {
         let (entry, handles) = (state.get_volume(ended.target.volume_id)?, ended.list_handles());
         if handles.is_empty()
+            || self.config.kind != ClientKind::ReadOnly
+            || ended.record.get().is_none()
             || entry.find_target(ended.snapshot_name.as_deref()) != Some(ended.target)
         {
             return None;
         }
-        let status = if ended.refused_epoch.get() == Some(entry.attach_epoch) {
-            // An unlock admits what the lock has refused, unless another writer has attached since.
-            ClaimStatus::Opened { entry_revision: entry.revision }
-        } else if self.config.kind == ClientKind::ReadOnly
-            && !self.is_gateway()
-            && ended.record.get().is_some()
-        {
-            // The controllers end such a claim when its session is silent.
-            ClaimStatus::Opening
-        } else {
-            return None;
-        };
         let claim_id = ClaimId::new(self.cluster.generate_random());
         let client_history = ClientHistory::default();
         let claim = LocalClaim::new(ClaimChange {
             claim_id,
             client_history,
-            ..ended.create_change(status)
+            ..ended.create_change(ClaimStatus::Opening)
         });
+        claim.start_revision.set(ended.start_revision.get());
         for handle in &handles {
             handle.identity.replace(Identity::Claim(Rc::clone(&claim)));
-            handle.is_writer.set(false);
             self.claims.add_undated_handle(handle);
             claim.add_handle(handle);
         }

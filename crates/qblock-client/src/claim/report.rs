@@ -65,6 +65,12 @@ impl ClientContext {
         for claim in claims.borrow().values() {
             let Some(status) = claim.unreported_status.get() else { continue };
             claim.may_be_recorded.set(true);
+            // `Displaced` has no revision, which a later process needs to recognize a revert.
+            if let (ClaimStatus::Displaced, Some(entry_revision)) =
+                (status, claim.start_revision.get())
+            {
+                changes.push(claim.create_change(ClaimStatus::Opened { entry_revision }));
+            }
             changes.push(claim.create_change(status));
             sent_claims.push((Rc::clone(claim), claim.change_count.get()));
         }

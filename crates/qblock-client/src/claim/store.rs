@@ -30,6 +30,9 @@ pub struct StoredClaim {
     pub change: ClaimChange,
     /// Set once `change` has been reported.
     record: Option<ClaimRecord>,
+    /// See `LocalClaim::start_revision`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    start_revision: Option<Revision>,
 }
 
 /// An entry that has contained a claim. A later revision of it without the claim shows the claim's end.
@@ -47,7 +50,7 @@ pub(super) struct StoreState {
 
 impl StoredClaim {
     pub fn new_unreported(change: ClaimChange) -> Self {
-        Self { change, record: None }
+        Self { change, record: None, start_revision: None }
     }
 
     pub fn is_reported(&self) -> bool {
@@ -64,14 +67,12 @@ impl ClaimRecord {
 impl LocalClaim {
     /// Returns `None` if the claim does not belong in the file.
     pub(super) fn to_stored(&self) -> Option<StoredClaim> {
-        if let Some(status) = self.unreported_status.get().filter(|_| self.has_unreported_open()) {
-            return Some(StoredClaim::new_unreported(self.create_change(status)));
-        }
-        let record = self.record.get().filter(|_| self.is_late.get())?;
-        Some(StoredClaim {
-            change: self.create_change(ClaimStatus::Displaced),
-            record: Some(record),
-        })
+        let (status, record) = match self.unreported_status.get() {
+            Some(status) if self.has_unreported_open() => (status, None),
+            _ => (ClaimStatus::Displaced, Some(self.record.get().filter(|_| self.is_late.get())?)),
+        };
+        let start_revision = self.start_revision.get();
+        Some(StoredClaim { change: self.create_change(status), record, start_revision })
     }
 }
 
@@ -80,12 +81,14 @@ impl ClientContext {
     pub fn set_claim_store(&self, store: Box<dyn ClaimStore>, claims: Vec<StoredClaim>) {
         assert!(self.claims.store.store.set(store).is_ok(), "the client already has a claim store");
         self.claims.store.submitted_claims.replace(claims.clone());
-        for StoredClaim { change, record } in claims.into_iter().filter(|_| guard!("W5.claim-file"))
+        for StoredClaim { change, record, start_revision } in
+            claims.into_iter().filter(|_| guard!("W5.claim-file"))
         {
             let history = change.client_history;
             let claim = LocalClaim::new(change);
             claim.record_earlier_loss(history);
             claim.may_be_recorded.set(true);
+            claim.start_revision.set(start_revision);
             if record.is_some() {
                 claim.unreported_status.set(None);
                 claim.record.set(record);

@@ -83,13 +83,11 @@ impl StateMachine {
         command: VolumeCommand,
         context: CommandContext,
     ) -> CommandResult {
-        let mut volume = self.find_volume(name)?.clone();
+        let mut volume = restore_closed_claims(self.find_volume(name)?);
         match command {
             VolumeCommand::Delete { is_forced } => {
                 self.check_no_clones(&volume, None)?;
-                if is_forced {
-                    restore_closed_claims(&mut volume, ClaimState::Displaced, |_| true);
-                } else {
+                if !is_forced {
                     check_closed(&volume, OpenTarget::Snapshot)?;
                 }
                 self.revoke_writers(&mut volume, ClaimState::Displaced);

@@ -51,6 +51,11 @@ pub(crate) enum Command {
     },
     /// Ends these claims, whose owners are no gateways and whose sessions have ended.
     EndLeasedClaims(BTreeSet<ClaimId>),
+    /// Records that the holder had the volume open after these claims had started (W3).
+    MarkOverlappingClaims {
+        volume_id: VolumeId,
+        claim_ids: BTreeSet<ClaimId>,
+    },
     /// Detaches any other holder of the expected epoch uncleanly.
     AttachWriter {
         request: AttachWriter,

@@ -36,7 +36,9 @@ use qblock_protocol::{
 };
 
 use self::access::ReportSequences;
-pub(crate) use self::access::{AccessChange, ClientStatus, Survey, check_closed};
+pub(crate) use self::access::{
+    AccessChange, ClientStatus, Survey, check_closed, list_overlapping_claim_ids,
+};
 pub(crate) use self::command::{AdminRequest, Command, CommandResult, NodeRegistration, Output};
 #[cfg(feature = "raft")]
 pub(crate) use self::effect::Effect;
@@ -118,6 +120,9 @@ impl StateMachine {
             }
             Command::EndLeasedClaims(claim_ids) => {
                 self.end_claims(|claim| !claim.is_gateway && claim_ids.contains(&claim.claim_id));
+            }
+            Command::MarkOverlappingClaims { volume_id, claim_ids } => {
+                self.mark_overlapping_claims(volume_id, &claim_ids)
             }
             Command::AttachWriter { request, is_gateway, survey } => {
                 return self.attach_writer(request, is_gateway, &survey);

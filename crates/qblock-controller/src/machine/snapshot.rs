@@ -6,7 +6,7 @@ use qblock_protocol::message::control::{ControlError, HolderAction, OpenTarget};
 use qblock_protocol::{ClaimState, Holder, LayerId, Snapshot, VolumeEntry};
 use shell_words::quote;
 
-use super::access::{check_closed, restore_closed_claims, retire_snapshot_claims};
+use super::access::{check_closed, retire_snapshot_claims};
 use super::catalog::{CommandContext, check_complete};
 use super::deletion::check_snapshot_not_deleting;
 use super::released_names::format_snapshot_key;
@@ -130,7 +130,6 @@ impl StateMachine {
             return Ok(Output::FenceRequired(volume_id));
         }
         let state = if is_forced { ClaimState::Locked } else { ClaimState::Displaced };
-        restore_closed_claims(&mut volume, state, |_| is_forced);
         self.revoke_writers(&mut volume, state);
         if volume.holder.is_some() {
             self.raise_attach_epoch(&mut volume);
@@ -139,6 +138,7 @@ impl StateMachine {
         }
         self.retain_reverted_head(&mut volume, context.unix_seconds);
         self.start_branch(&mut volume, base_layer_id);
+        volume.revert_revision = self.state.get_next_revision();
         Ok(self.publish_volume(volume))
     }
 

@@ -93,12 +93,12 @@ impl Leader {
         let named_volume = self.find_command_volume(&request.command);
         match &request.command {
             AdminCommand::UnlockVolumes { ends_stale_claims: true } => {
-                return self.survey_former_claims(None, deadline).await;
+                return self.survey_inactive_claims(None, deadline).await;
             }
             AdminCommand::Volume { name, command: VolumeCommand::Unlock }
                 if named_volume.as_ref().is_none_or(|(volume, _)| volume.is_restricted()) =>
             {
-                return self.survey_former_claims(Some(name), deadline).await;
+                return self.survey_inactive_claims(Some(name), deadline).await;
             }
             _ => {}
         }

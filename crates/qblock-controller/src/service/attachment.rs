@@ -1,8 +1,8 @@
 //! Handlers that start and end attach epochs.
 
 use qblock_protocol::message::control::{
-    AttachReply, AttachWriter, Detach, FenceSilentHolder, HolderAction, MAX_CONTROL_WAIT,
-    RenewAttachment,
+    AttachReply, AttachWriter, ControlError, Detach, FenceSilentHolder, HolderAction,
+    MAX_CONTROL_WAIT, RenewAttachment,
 };
 use qblock_protocol::{
     AttachEpoch, Claim, ClaimState, Role, SignedUpdate, VolumeEntry, VolumeId, WriterId,
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::leader::Leader;
 use super::session::HolderWait;
 use super::{HandlerError, HandlerResult};
-use crate::machine::{Command, Output};
+use crate::machine::{Command, Output, list_overlapping_claim_ids};
 use crate::validation::ensure_argument;
 
 impl Leader {
@@ -70,10 +70,7 @@ impl Leader {
                 && writer_id != WriterId::Claim(claim.claim_id)
                 && !volume.is_multi_attach
         };
-        let mut survey = self.survey_claims(&volume, is_rival, deadline).await?;
-        if !volume.is_multi_attach {
-            self.survey_closed_claims(&volume, &mut survey, deadline).await?;
-        }
+        let survey = self.survey_claims(&volume, is_rival, deadline).await?;
         let Some(volume) = self.check_writer_request(request, is_gateway).await? else {
             return Ok(None);
         };
@@ -167,8 +164,17 @@ impl Leader {
         if !self.is_confirmation_overdue() {
             self.wait_for_revision_check().await?;
         }
-        self.end_attachment(wait).await?;
-        Ok(self.select_volume(volume_id))
+        let claim_ids = (self.borrow_machine().get_volume(volume_id))
+            .map(list_overlapping_claim_ids)
+            .unwrap_or_default();
+        let result = self.end_attachment(wait).await;
+        let is_open =
+            matches!(result, Err(HandlerError::Refused(ControlError::VolumeInUse { .. })));
+        if is_open && !claim_ids.is_empty() {
+            self.wait_for_revision_check().await?;
+            self.commit(Command::MarkOverlappingClaims { volume_id, claim_ids }).await?;
+        }
+        result.map(|()| self.select_volume(volume_id))
     }
 
     /// Waits until the holder has ended its attach epoch, or ends it uncleanly if the holder is silent.

@@ -20,25 +20,15 @@ impl Leader {
         is_selected: impl Fn(&Claim) -> bool,
         deadline: Instant,
     ) -> HandlerResult<Survey> {
-        let claims = volume.claims.iter().filter(|claim| is_selected(claim));
+        let claims = volume.claims.iter().chain(&volume.closed_claims);
+        let claims = claims.filter(|claim| is_selected(claim));
         let claims = self.query_claims(claims, deadline).await?;
         let silent_holder = volume.holder.clone().filter(|holder| self.is_session_silent(holder));
         Ok(Survey { claims, silent_holder, ..Survey::default() })
     }
 
-    /// Adds the volume's closed claims to `survey`.
-    pub async fn survey_closed_claims(
-        &self,
-        volume: &VolumeEntry,
-        survey: &mut Survey,
-        deadline: Instant,
-    ) -> HandlerResult<()> {
-        survey.claims.extend(self.query_claims(volume.closed_claims.iter(), deadline).await?);
-        Ok(())
-    }
-
-    /// Surveys the claims on `name`, or on all names, that have another target by now or none.
-    pub async fn survey_former_claims(
+    /// Surveys the claims on `name`, or on all names, that are not active.
+    pub async fn survey_inactive_claims(
         &self,
         name: Option<&String>,
         deadline: Instant,
@@ -46,11 +36,7 @@ impl Leader {
         let claims: Vec<Claim> = {
             let machine = self.borrow_machine();
             let is_selected = |&(volume_name, claim): &(&String, &Claim)| {
-                name.is_none_or(|name| name == volume_name)
-                    && machine
-                        .state()
-                        .find_volume(volume_name)
-                        .is_none_or(|it| !it.is_target_of(claim))
+                name.is_none_or(|name| name == volume_name) && !claim.state.is_active()
             };
             machine
                 .cluster()

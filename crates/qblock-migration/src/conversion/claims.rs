@@ -170,5 +170,6 @@ fn create_claim(
         state,
         // No earlier format says whether a client reconnects by itself, so each may.
         client_history: ClientHistory::Reconnecting,
+        overlaps_writer: false,
     }
 }

@@ -85,8 +85,7 @@ pub enum ClaimState {
     Writer,
     /// Has handed over, or its transfer was withdrawn. A transfer to it makes it a `Reader`.
     Standby,
-    /// Never writes again. Its owner ends it once it has no reconnecting and no lost client, unless
-    /// it has `ClientHistory::Lost`.
+    /// Never writes again. Its owner ends it once it has no reconnecting and no lost client.
     Displaced,
     /// Never writes again. Only an unlock ends it, and its owner's report of the end is ignored.
     Locked,
@@ -117,7 +116,7 @@ pub enum ClientHistory {
     NeverReconnecting,
     /// The claim has had such a client, so the end of its gateway's process can have lost one.
     Reconnecting,
-    /// The claim has lost such a client. The write that has ended the loss can have been another one's.
+    /// The claim has lost such a client. A later connection can be another one's, so only an unlock ends it.
     Lost,
 }
 
@@ -138,11 +137,15 @@ pub struct Claim {
     pub snapshot_name: Option<String>,
     pub target: ExportTarget,
     /// Revision at which the claim was recorded, or of the latest transfer to it. An older connection
-    /// is outdated (W7).
+    /// is outdated (W7). A claim that was stale at its report has the revision of its open (W5).
     pub revision: Revision,
     pub state: ClaimState,
     #[serde(default, skip_serializing_if = "is_default")]
     pub client_history: ClientHistory,
+    /// Whether a client of this gateway has opened the head while another owner held it and had it open. Its
+    /// cache can be outdated, so it writes only as a transfer's destination (W3).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub overlaps_writer: bool,
 }
 
 impl Claim {
@@ -231,11 +234,6 @@ impl VolumeEntry {
         };
         let Self { volume_id, creation_id, .. } = *self;
         Some(ExportTarget { volume_id, creation_id, snapshot_layer_id })
-    }
-
-    /// Returns whether the export name of `claim` still resolves to what its clients have opened.
-    pub fn is_target_of(&self, claim: &Claim) -> bool {
-        self.find_target(claim.snapshot_name.as_deref()) == Some(claim.target)
     }
 
     pub fn find_attachment(&self, attachment_id: AttachmentId) -> Option<&Attachment> {

@@ -100,8 +100,8 @@ pub struct VolumeEntry {
     /// Random, or 0 for a volume from release 0.2.0 or earlier. Unlike `volume_id`, it differs in another history
     /// and after a restore of the whole cluster.
     pub creation_id: u64,
-    /// The gateways' ended claims with `ClientHistory::Lost`. They restrict nothing until a failover or a
-    /// forced command makes them stale claims (W2).
+    /// Claims with `ClientHistory::Lost` that an earlier build has ended. The next change of who may write
+    /// moves them back to `claims` (W2).
     #[serde(default, skip_serializing_if = "is_default")]
     pub closed_claims: Vec<Claim>,
     /// The latest transfer of the bare name, until its completion or withdrawal. Unlike `transfer`, it outlasts
@@ -112,6 +112,9 @@ pub struct VolumeEntry {
     /// reconnect to such a name, so it is not reused until an unlock (W4).
     #[serde(default, skip_serializing_if = "is_default")]
     pub reserved_snapshot_names: BTreeSet<String>,
+    /// Revision of the latest revert. The clients of an older claim cannot read the head (W3).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revert_revision: Revision,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

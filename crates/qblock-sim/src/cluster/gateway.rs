@@ -101,7 +101,7 @@ impl Cluster {
     ) -> impl Future<Output = Result<Vec<u64>, RequestError>> + use<> {
         let export = export.to_owned();
         self.spawn_in_gateway(gateway, async move |gateway| {
-            gateway.read_pages(&export, pages).await
+            repeat_after_revert(async || gateway.read_pages(&export, pages.clone()).await).await
         })
     }
 
@@ -114,15 +114,7 @@ impl Cluster {
     ) -> impl Future<Output = Result<bool, RequestError>> + use<> {
         let export = export.to_owned();
         self.spawn_in_gateway(gateway, async move |gateway| {
-            let volume = gateway.open_volume(&export).await?;
-            let mut request =
-                RunningRequest::new(gateway, &volume, &export, &(page_index..page_index + 1), None);
-            let offset_bytes = page_index * PAGE_BYTES as u64;
-            let is_hole =
-                volume.list_extents(offset_bytes, volume.size_bytes() - offset_bytes).await?[0]
-                    .is_hole;
-            request.action = is_hole.then(|| Action::Read { values: vec![0] });
-            Ok(is_hole)
+            repeat_after_revert(async || gateway.is_hole(&export, page_index).await).await
         })
     }
 
@@ -210,6 +202,17 @@ impl Gateway {
         let volume = Rc::new(self.get_client().open_volume(export).await?);
         self.volumes.borrow_mut().insert(export.to_owned(), volume.clone());
         Ok(volume)
+    }
+
+    async fn is_hole(&self, export: &str, page_index: u64) -> Result<bool, VolumeError> {
+        let volume = self.open_volume(export).await?;
+        let mut request =
+            RunningRequest::new(self, &volume, export, &(page_index..page_index + 1), None);
+        let offset_bytes = page_index * PAGE_BYTES as u64;
+        let is_hole =
+            volume.list_extents(offset_bytes, volume.size_bytes() - offset_bytes).await?[0].is_hole;
+        request.action = is_hole.then(|| Action::Read { values: vec![0] });
+        Ok(is_hole)
     }
 
     async fn read_pages(&self, export: &str, pages: Range<u64>) -> Result<Vec<u64>, VolumeError> {
@@ -310,6 +313,18 @@ impl Gateway {
 
     fn get_own_level(&self, volume_id: VolumeId) -> u64 {
         self.own_levels.borrow().get(&volume_id).copied().unwrap_or(0)
+    }
+}
+
+/// A read that reveals a revert is repeated, through a new handle because its own is stale.
+async fn repeat_after_revert<T>(
+    read: impl AsyncFn() -> Result<T, VolumeError>,
+) -> Result<T, VolumeError> {
+    loop {
+        match read().await {
+            Err(VolumeError::Reverted { .. }) => {}
+            result => return result,
+        }
     }
 }
 

@@ -31,7 +31,6 @@ struct Fault {
     kind: FaultKind,
     /// `None` for a fault of the controllers, the nodes or the network, which affects every gateway.
     gateway_index: Option<usize>,
-    start_time: Instant,
     end_time: Option<Instant>,
 }
 
@@ -51,20 +50,6 @@ impl Faults {
             .any(|fault| fault.end_time.is_none_or(|end| end + RECOVERY_DURATION > time))
     }
 
-    /// Returns whether the gateway could exchange messages with a leader at some time since `time`.
-    pub fn was_responsive_since(&self, gateway_index: usize, time: Instant) -> bool {
-        !self.iter_faults(gateway_index).any(|fault| {
-            matches!(
-                fault.kind,
-                FaultKind::Pause
-                    | FaultKind::Stop
-                    | FaultKind::ControllerOutage
-                    | FaultKind::ControllerPartition(_)
-            ) && fault.start_time < time
-                && fault.end_time.is_none()
-        })
-    }
-
     pub fn is_active(&self, gateway_index: usize) -> bool {
         self.iter_faults(gateway_index).any(|fault| fault.end_time.is_none())
     }
@@ -79,9 +64,8 @@ impl Faults {
 impl Fleet {
     fn record_fault(&self, kind: FaultKind, gateway_index: Option<usize>) {
         tracing::info!(?kind, ?gateway_index, "injecting a fault");
-        let start_time = Instant::now();
-        let end_time = (kind == FaultKind::Interruption).then_some(start_time);
-        self.0.faults.borrow_mut().0.push(Fault { kind, gateway_index, start_time, end_time });
+        let end_time = (kind == FaultKind::Interruption).then(Instant::now);
+        self.0.faults.borrow_mut().0.push(Fault { kind, gateway_index, end_time });
     }
 
     /// Ends the active faults of the gateway, or of the cluster, for which `is_selected` holds.

@@ -83,7 +83,6 @@ impl Guest {
             start_time,
             first_gateway_index: gateway_index,
             attachment_id,
-            concurrent_guests: Default::default(),
             first_read: None,
         });
         tracing::info!(gateway_index, export_name, ?kind, "guest {index} starts");
@@ -289,12 +288,10 @@ impl Guest {
                 }
                 previous => previous.iter().for_each(Connection::close_client_socket),
             }
-            let start_time = Instant::now();
             let new_connection = fleet.connect_gateway(self.gateway_index(), self.index());
             connection.replace(Some(new_connection.clone()));
             match self.negotiate_export(&new_connection, self.gateway_index()).await {
-                Ok(()) if !has_connected.replace(true) => fleet.record_first_open(self, start_time),
-                Ok(()) => {}
+                Ok(()) => has_connected.set(true),
                 Err(error) if !has_connected.get() => {
                     self.kill();
                     return Err(error);

@@ -25,8 +25,6 @@ pub(super) struct GuestRecord {
     pub start_time: u64,
     pub first_gateway_index: usize,
     pub attachment_id: Option<AttachmentId>,
-    /// The writers beside which this guest started, which the guarantee leaves out.
-    pub concurrent_guests: BTreeSet<GuestIndex>,
     /// The volume that the guest has read first, and when.
     pub first_read: Option<(VolumeId, u64)>,
 }
@@ -185,12 +183,6 @@ impl History {
         self.writes.get_mut(&value).expect("the write exists").acknowledgement_time = Some(time);
     }
 
-    pub fn list_writers(&self, gateway_index: usize) -> BTreeSet<GuestIndex> {
-        let writes =
-            self.writes.values().filter(|write| write.gateway_indexes.contains(&gateway_index));
-        writes.map(|write| write.guest_index).collect()
-    }
-
     /// Checks that the guest has read only one volume. A read of a snapshot has no `start_time`.
     pub fn record_read(
         &mut self,
@@ -316,7 +308,7 @@ impl History {
         let Some(current) = current else { panic!("{}", describe("overwrite of a revert")) };
         if current.guest_index == write.guest_index {
             assert!(current_value <= value, "{}", describe("overwrite by a delayed original"));
-        } else if !guest.concurrent_guests.contains(&current.guest_index) {
+        } else {
             let is_acknowledged =
                 current.acknowledgement_time.is_some_and(|time| time < proposed.time);
             assert!(!is_acknowledged, "{}", describe("overwrite by a stale guest"));

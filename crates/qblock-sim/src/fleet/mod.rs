@@ -302,24 +302,6 @@ impl Fleet {
         );
     }
 
-    /// Notes the writers of another gateway that has kept the volume during the guest's open.
-    fn record_first_open(&self, guest: &Guest, start_time: Instant) {
-        let holder_name =
-            self.find_entry().and_then(|entry| Some(entry.holder.as_ref()?.name.clone()));
-        let holder_index =
-            (0..GATEWAY_COUNT).find(|&index| Some(format_gateway_name(index)) == holder_name);
-        let was_responsive = |index| self.0.faults.borrow().was_responsive_since(index, start_time);
-        if let Some(holder_index) = holder_index
-            && holder_index != guest.gateway_index()
-            && guest.attachment_id().is_none()
-            && was_responsive(holder_index)
-            && was_responsive(guest.gateway_index())
-        {
-            let mut history = self.0.history.borrow_mut();
-            history.guests[guest.index()].concurrent_guests = history.list_writers(holder_index);
-        }
-    }
-
     fn count_result(&self, description: &str, error: Option<&GuestError>) {
         let request = description.split(' ').next().unwrap_or_default();
         let outcome = error.map_or("Ok".into(), |error| format!("{error:?}"));

@@ -13,7 +13,8 @@ use tokio::time::sleep;
 
 use crate::support::{
     LONG_DELAY, SHORT_DELAY, assert_command_refused, assert_gateway_usable, assert_write_refused,
-    close_volume, recover, run_by_id, run_by_id_and_name, run_by_name, run_with, start_bare_guest,
+    close_volume, recover, run_by_id, run_by_id_and_name, run_by_name, run_replacement, run_with,
+    start_bare_guest,
 };
 
 #[test]
@@ -31,8 +32,45 @@ fn refuses_guest_after_forced_revert() {
             fleet.revert_volume(true).await.unwrap();
 
             recover(fleet).await;
+            guest.read(0).await.unwrap_err();
             assert_write_refused(&guest).await;
             assert_eq!(fleet.inspect_export(1).await, Ok(initial_value));
+            assert_gateway_usable(fleet, &guest).await;
+        });
+    }
+}
+
+#[test]
+fn refuses_read_of_displaced_guest_only_after_revert() {
+    run_by_name(async |fleet| {
+        let guest = start_bare_guest(fleet, 0).await;
+        run_replacement(fleet, 1).await;
+        guest.read(0).await.unwrap();
+
+        fleet.revert_volume(false).await.unwrap();
+
+        guest.read(0).await.unwrap_err();
+    });
+}
+
+#[test]
+fn keeps_refusing_connected_guest_after_unlock() {
+    for is_revert in [false, true] {
+        run_by_name(async |fleet| {
+            let guest = fleet.start_writer(0).await;
+            if is_revert {
+                fleet.revert_volume(true).await.unwrap();
+            } else {
+                fleet.detach_volume(None, true).await.unwrap();
+                run_replacement(fleet, 1).await;
+            }
+            assert_write_refused(&guest).await;
+
+            fleet.unlock_volume().await.unwrap();
+
+            assert_write_refused(&guest).await;
+            fleet.restart_gateway(0);
+            assert_write_refused(&guest).await;
             assert_gateway_usable(fleet, &guest).await;
         });
     }
@@ -100,7 +138,8 @@ fn refuses_migrated_guest_that_has_not_written_after_forced_detach() {
 #[test]
 fn admits_write_of_other_gateway_directly_after_forced_detach() {
     run_by_name(async |fleet| {
-        fleet.start_writer(0).await;
+        fleet.start_writer(0).await.kill();
+        sleep(SHORT_DELAY).await;
         let second_guest = start_bare_guest(fleet, 1).await;
         fleet.pause_gateway(1);
         fleet.detach_volume(None, true).await.unwrap();
@@ -123,7 +162,7 @@ fn keeps_lock_of_forced_revert_after_its_guest_has_quit() {
 
         sleep(LONG_DELAY).await;
         assert_eq!(fleet.get_claim_state(0), Some(ClaimState::Locked));
-        let successor = start_bare_guest(fleet, 0).await;
+        let successor = fleet.create_client(0, VOLUME_NAME, ClientKind::Qemu);
         assert_write_refused(&successor).await;
         assert_gateway_usable(fleet, &successor).await;
     });
@@ -196,12 +235,12 @@ fn continues_guest_across_snapshots() {
     });
 }
 
-/// The unlock admits the later requests of the connections, because the lock has refused one of them.
 #[test]
 fn keeps_refusing_write_that_was_queued_before_revert_and_unlock() {
     run_by_name(async |fleet| {
-        let guest = fleet.start_writer(0).await;
-        let other_client = start_bare_guest(fleet, 0).await;
+        let start_client = async || fleet.start_client(0, VOLUME_NAME, ClientKind::Libnbd).await;
+        let (guest, other_client) = (start_client().await.unwrap(), start_client().await.unwrap());
+        guest.write(0).await.unwrap();
         let initial_value = guest.read(1).await.unwrap();
         let network = fleet.cluster().network();
         let rule_id = network.add_rule(RuleAction::Hold, |message| {
@@ -221,6 +260,7 @@ fn keeps_refusing_write_that_was_queued_before_revert_and_unlock() {
         network.remove_rule(rule_id);
 
         write.await.unwrap_err();
+        assert_write_refused(&other_client).await;
         assert_eq!(successor.read(1).await, Ok(initial_value));
     });
 }

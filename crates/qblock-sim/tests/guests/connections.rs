@@ -62,7 +62,7 @@ fn keeps_lost_guest_after_another_client_has_read_and_left() {
 }
 
 #[test]
-fn closes_volume_once_reconnected_guest_has_written_and_quit() {
+fn closes_bare_name_of_reconnected_guest_only_by_unlock() {
     run_by_id_and_name(async |fleet| {
         let guest = fleet.start_writer(0).await;
         guest.get_connection().close_at_proxy(StreamEnd::Reset);
@@ -73,6 +73,10 @@ fn closes_volume_once_reconnected_guest_has_written_and_quit() {
 
         close_volume(fleet, &successor).await;
 
+        if !is_by_id(fleet) {
+            assert_command_refused(fleet.replace_volume(false).await);
+            fleet.unlock_volume().await.unwrap();
+        }
         fleet.replace_volume(false).await.unwrap();
         fleet.start_writer(0).await;
     });
@@ -229,7 +233,13 @@ fn keeps_connection_of_guest_beside_newer_writer_of_another_range() {
 #[test]
 fn keeps_admitting_new_guest_when_connection_of_old_one_times_out() {
     run_with(NAMINGS, &[ListenerKind::Remote], async |fleet| {
-        let guest = fleet.start_writer(0).await;
+        // An unlock keeps the claim of a QEMU until its connection has timed out.
+        let guest = match is_by_id(fleet) {
+            true => fleet.start_guest(0).await,
+            false => fleet.start_client(0, VOLUME_NAME, ClientKind::Libnbd).await,
+        };
+        let guest = guest.unwrap();
+        guest.write(0).await.unwrap();
         guest.get_connection().make_half_open();
         guest.kill();
         fleet.revert_volume(true).await.unwrap();

@@ -1,7 +1,9 @@
 //! Gateways that reach no leader (W5).
 
-use qblock_protocol::message::control::{AttachWriter, Heartbeat, ReportClaims, VolumeCommand};
-use qblock_protocol::message::session::PushSignedState;
+use qblock_protocol::message::control::{
+    AttachWriter, FenceSilentHolder, Heartbeat, ReportClaims, VolumeCommand,
+};
+use qblock_protocol::message::session::{AnnounceOpenVolumes, PushSignedState};
 use qblock_sim::{Message, RuleAction, wait_until};
 use std::cell::Cell;
 use std::io;
@@ -138,7 +140,60 @@ fn keeps_unreported_guest_from_reverted_or_replaced_volume() {
             recover(fleet).await;
 
             assert_write_refused(&guest).await;
-            assert_eq!(guest.read(1).await.is_ok(), is_revert);
+            guest.read(1).await.unwrap_err();
+        });
+    }
+}
+
+/// The open is displaced at once if another gateway holds the volume.
+#[test]
+fn gives_only_errors_to_unknown_guest_after_unforced_revert_or_deletion() {
+    for (is_revert, has_holder) in [(false, false), (true, false), (true, true)] {
+        run_by_name(async |fleet| {
+            if has_holder {
+                run_replacement(fleet, 1).await;
+            }
+            fleet.stop_gateway(0).await;
+            fleet.block_controllers(0, RuleAction::Drop);
+            fleet.block_messages(0, RuleAction::Drop, Message::is_request::<AnnounceOpenVolumes>);
+            fleet.start_gateway(0);
+            let guest = start_bare_guest(fleet, 0).await;
+
+            match is_revert {
+                true => fleet.revert_volume(false).await.unwrap(),
+                false => fleet.replace_volume(false).await.unwrap(),
+            }
+
+            guest.read(1).await.unwrap_err();
+            for _ in 0..2 {
+                fleet.restart_gateway(0);
+                recover(fleet).await;
+                guest.read(1).await.unwrap_err();
+            }
+            assert_write_refused(&guest).await;
+        });
+    }
+}
+
+#[test]
+fn refuses_guest_that_opened_beside_writer_after_that_has_closed() {
+    for loses_leader in [false, true] {
+        run_by_name(async |fleet| {
+            let writer = fleet.start_writer(0).await;
+            if loses_leader {
+                let is_check = Message::is_request::<FenceSilentHolder>;
+                fleet.block_messages(1, RuleAction::Drop, is_check);
+            }
+            let guest = start_bare_guest(fleet, 1).await;
+            writer.write(0).await.unwrap();
+            writer.shut_down();
+
+            recover(fleet).await;
+
+            assert_write_refused(&guest).await;
+            guest.shut_down();
+            sleep(SHORT_DELAY).await;
+            fleet.start_writer(1).await;
         });
     }
 }

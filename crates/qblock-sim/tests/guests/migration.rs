@@ -331,7 +331,10 @@ async fn assert_late_destination_refused(fleet: &Fleet, end_transfer: impl Async
         }
         // The guest stays on the source, where a deleted volume gives `EIO`.
         Err(error) => {
-            assert!(matches!(error, GuestError::HandshakeRefused(_)), "error={error:?}");
+            assert!(
+                matches!(error, GuestError::HandshakeRefused(_) | GuestError::NotPermitted(_)),
+                "error={error:?}"
+            );
             guest.write(0).await.unwrap_err();
         }
     }

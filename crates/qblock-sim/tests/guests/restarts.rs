@@ -1,5 +1,6 @@
 //! Restarts of a gateway under a running guest.
 
+use qblock_sim::RuleAction;
 use qblock_sim::fleet::{ClientKind, Fleet, Guest, VOLUME_NAME};
 use tokio::time::sleep;
 
@@ -165,16 +166,33 @@ async fn write_beside_idle_guest(fleet: &Fleet, tool_kind: ClientKind) -> (Guest
 }
 
 #[test]
-fn keeps_idle_guest_after_write_of_tool_that_does_not_reconnect() {
+fn keeps_idle_guest_after_write_of_tool() {
+    for tool_kind in [ClientKind::Libnbd, ClientKind::Qemu] {
+        run_by_name(async |fleet| {
+            let (guest, tool) = write_beside_idle_guest(fleet, tool_kind).await;
+            tool.shut_down();
+            sleep(SHORT_DELAY).await;
+
+            assert_command_refused(fleet.replace_volume(false).await);
+            assert_command_refused(fleet.revert_volume(false).await);
+            run_replacement(fleet, 1).await;
+
+            assert_write_refused(&guest).await;
+        });
+    }
+}
+
+/// The gateway must not depend on the leader to know that the guest can return.
+#[test]
+fn keeps_idle_guest_from_reused_name_after_write_of_qemu_tool_without_leader() {
     run_by_name(async |fleet| {
-        let (guest, tool) = write_beside_idle_guest(fleet, ClientKind::Libnbd).await;
+        let (guest, tool) = write_beside_idle_guest(fleet, ClientKind::Qemu).await;
+        fleet.block_controllers(0, RuleAction::Drop);
         tool.shut_down();
-        sleep(SHORT_DELAY).await;
 
-        assert_command_refused(fleet.replace_volume(false).await);
-        run_replacement(fleet, 1).await;
+        fleet.replace_volume(true).await.unwrap();
 
-        assert_write_refused(&guest).await;
+        guest.read(0).await.unwrap_err();
     });
 }
 
@@ -200,7 +218,7 @@ fn refuses_idle_guest_after_write_of_qemu_tool_and_failover() {
 }
 
 #[test]
-fn moves_guest_away_and_back_without_unlock_after_restart_of_its_gateway() {
+fn moves_guest_away_and_back_with_one_unlock_after_restart_of_its_gateway() {
     run_by_name(async |fleet| {
         let guest = fleet.start_writer(0).await;
         fleet.restart_gateway(0);
@@ -212,6 +230,7 @@ fn moves_guest_away_and_back_without_unlock_after_restart_of_its_gateway() {
 
         run_replacement(fleet, 1).await;
 
+        fleet.unlock_volume().await.unwrap();
         fleet.start_writer(0).await;
     });
 }

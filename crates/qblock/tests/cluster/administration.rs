@@ -74,8 +74,9 @@ fn lets_second_gateway_write_only_after_transfer_or_forced_detach() {
     for locked in [&first, &second] {
         assert_eq!(locked.write(0, &data).unwrap_err().get_code(), Some(ErrorCode::NotPermitted));
     }
+    first.disconnect();
     cluster.run("volume unlock disk");
-    first.write(8192, &data).unwrap();
+    cluster.open_volume(0, "disk").write(8192, &data).unwrap();
 }
 
 #[test]

@@ -42,7 +42,9 @@ fn protects_volume_of_reading_guest_and_locks_its_gateway_across_restart() {
     let volume = cluster.open_volume(0, "disk");
     let error = volume.write(0, &data).unwrap_err();
     assert!(error.to_string().contains("volume unlock"), "error={error}");
+    volume.disconnect();
     cluster.run("volume unlock disk");
+    let volume = cluster.open_volume(0, "disk");
     volume.write_all(0, &data);
     volume.disconnect();
     cluster.run("volume rename disk new");

@@ -3,7 +3,7 @@
 use qblock_protocol::message::control::{ControlError, HolderAction};
 use qblock_protocol::{Attachment, AttachmentId, ClaimState, VolumeEntry, guard};
 
-use super::{ClientStatus, Survey, check_no_active_claim, check_unattached, restore_closed_claims};
+use super::{ClientStatus, Survey, check_no_active_claim, check_unattached};
 use crate::machine::catalog::{CommandContext, check_complete};
 use crate::machine::{CommandResult, Output, StateMachine};
 
@@ -26,9 +26,7 @@ impl StateMachine {
             }
             self.revoke_gateway(&mut volume, &gateway_name);
         } else {
-            if is_forced {
-                restore_closed_claims(&mut volume, ClaimState::Displaced, |_| true);
-            } else {
+            if !is_forced {
                 check_unattached(&volume)?;
                 check_no_active_claim(&volume, |claim| claim.is_head())?;
                 if let Some(obstacle) = context.survey.find_responsive_holder(&volume) {
@@ -109,9 +107,6 @@ impl StateMachine {
     fn lock_writers(&mut self, volume: &mut VolumeEntry, gateway_name: Option<&str>) {
         let has_writer = volume.iter_head_claims().any(|claim| claim.state == ClaimState::Writer);
         let destination_name = volume.transfer.take().map(|transfer| transfer.destination_name);
-        restore_closed_claims(volume, ClaimState::Locked, |claim| {
-            gateway_name.is_none_or(|name| claim.owner.name == name)
-        });
         self.mark_claims_stale(volume, ClaimState::Locked, |claim| match gateway_name {
             Some(name) => claim.owner.name == name,
             None => match claim.state {

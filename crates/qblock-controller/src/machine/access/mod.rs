@@ -1,6 +1,5 @@
 //! Who may write to a volume: attachments, claims and transfers (W1 to W6, W9).
 
-mod closed_claims;
 mod commands;
 mod names;
 mod reports;
@@ -17,12 +16,12 @@ use qblock_protocol::message::control::{ControlError, OpenTarget};
 use qblock_protocol::{AttachmentId, Claim, ClaimState, Revision, VolumeEntry, VolumeId, guard};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::closed_claims::restore_closed_claims;
 pub(super) use self::names::retire_snapshot_claims;
 pub(super) use self::reports::ReportSequences;
 pub(crate) use self::survey::{ClientStatus, Survey};
 pub(super) use self::transfer::cancel_bare_transfer;
 use self::transfer::mark_destination_stale;
+pub(crate) use self::writer::list_overlapping_claim_ids;
 use super::{Output, StateMachine};
 
 /// The result of a command that changes who may write.
@@ -42,7 +41,6 @@ impl StateMachine {
     /// caller must raise the attach epoch and publish `volume`.
     pub(super) fn revoke_writers(&self, volume: &mut VolumeEntry, state: ClaimState) {
         volume.attachments.clear();
-        volume.closed_claims.clear();
         volume.transfer = None;
         self.mark_claims_stale(volume, state, |_| true);
     }
@@ -80,6 +78,15 @@ impl StateMachine {
         let (volume_id, revision) = (Some(volume_id), self.cluster().revision());
         Output::Access(AccessChange { volume_id, attachment_id, revision, client_names })
     }
+}
+
+/// Returns the entry on which a command or report works, which has no `closed_claims`.
+pub(super) fn restore_closed_claims(volume: &VolumeEntry) -> VolumeEntry {
+    let mut volume = volume.clone();
+    if guard!("W2.closed-claim-returns") {
+        volume.claims.append(&mut volume.closed_claims);
+    }
+    volume
 }
 
 /// Fails if the volume is attached, or can have a client of `target` or of the head (W9).

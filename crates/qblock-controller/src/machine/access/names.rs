@@ -22,7 +22,6 @@ impl StateMachine {
             table.restricted_names.insert(volume.name.clone());
         }
         (volume.transfer, volume.unfinished_transfer) = (None, None);
-        volume.closed_claims.clear();
         self.publish_gateway_table(table);
     }
 

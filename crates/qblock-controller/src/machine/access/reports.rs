@@ -8,8 +8,7 @@ use qblock_protocol::{
     Claim, ClaimState, ClientHistory, Holder, Revision, Role, VolumeEntry, guard,
 };
 
-use super::closed_claims::reopen_closed_claims;
-use super::set_claim_state;
+use super::{restore_closed_claims, set_claim_state};
 use crate::machine::StateMachine;
 
 /// Beyond this many sessions, a delayed duplicate from the least recent one is no longer recognized.
@@ -45,12 +44,9 @@ impl StateMachine {
         for change in &changes {
             match self.find_claimed_volume(change, is_gateway) {
                 Some(volume) => {
-                    let updated = volumes.entry(volume.volume_id).or_insert_with(|| volume.clone());
-                    let ended = reporter.apply_change(change, &mut updated.claims, Some(volume));
-                    updated.closed_claims.extend(ended.filter(|claim| {
-                        claim.client_history == ClientHistory::Lost && claim.state.is_active()
-                    }));
-                    reopen_closed_claims(updated);
+                    let updated = (volumes.entry(volume.volume_id))
+                        .or_insert_with(|| restore_closed_claims(volume));
+                    reporter.apply_change(change, &mut updated.claims, Some(volume));
                 }
                 None if is_gateway => {
                     let table = former_claims
@@ -105,9 +101,9 @@ impl StateMachine {
         let volumes = self.cluster().iter_volumes();
         let volumes = volumes
             .filter(|volume| volume.claims.iter().chain(&volume.closed_claims).any(&is_selected));
-        let mut volumes: Vec<_> = volumes.map(|volume| VolumeEntry::clone(volume)).collect();
-        for claims in volumes.iter_mut().flat_map(|it| [&mut it.claims, &mut it.closed_claims]) {
-            claims.retain(|claim| !is_selected(claim));
+        let mut volumes: Vec<_> = volumes.map(|volume| restore_closed_claims(volume)).collect();
+        for volume in &mut volumes {
+            volume.claims.retain(|claim| !is_selected(claim));
         }
         self.state.publish_volumes(volumes);
         let mut table = self.cluster().gateways().value.clone();
@@ -128,14 +124,13 @@ fn is_leased(volume: &VolumeEntry, claim: &Claim) -> bool {
 }
 
 impl Reporter<'_> {
-    /// Applies `change` to the `claims` of its name. `volume` has that name, if any does. Returns the
-    /// claim that it has ended.
+    /// Applies `change` to the `claims` of its name. `volume` has that name, if any does.
     fn apply_change(
         &self,
         change: &ClaimChange,
         claims: &mut Vec<Claim>,
         volume: Option<&VolumeEntry>,
-    ) -> Option<Claim> {
+    ) {
         if change.status == ClaimStatus::Ended {
             return self.end_claim(change, claims);
         }
@@ -143,7 +138,7 @@ impl Reporter<'_> {
             !volume.is_deleting()
                 && volume.find_target(change.snapshot_name.as_deref()) == Some(change.target)
         });
-        let claim = self.find_or_insert_claim(change, claims, volume)?;
+        let Some(claim) = self.find_or_insert_claim(change, claims, volume) else { return };
         claim.owner = self.session.clone();
         claim.client_history = claim.client_history.max(change.client_history);
         let is_stale = match (change.status, volume) {
@@ -165,24 +160,25 @@ impl Reporter<'_> {
         };
         if is_stale {
             set_claim_state(claim, ClaimState::Displaced);
+            if let ClaimStatus::Opened { entry_revision } = change.status
+                && guard!("W5.late-claim-keeps-open-revision")
+            {
+                claim.revision = claim.revision.min(entry_revision);
+            }
         }
-        None
     }
 
-    fn end_claim(&self, change: &ClaimChange, claims: &mut Vec<Claim>) -> Option<Claim> {
-        let index = (claims.iter())
-            .position(|claim| (claim.claim_id, &claim.owner) == (change.claim_id, self.session))?;
-        let claim = &mut claims[index];
-        claim.client_history = claim.client_history.max(change.client_history);
-        let needs_unlock = match claim.state {
-            ClaimState::Locked => guard!("W3.lock-outlasts-clients"),
-            ClaimState::Displaced => {
-                guard!("W2.displaced-claim-outlasts-loss")
-                    && claim.client_history == ClientHistory::Lost
+    fn end_claim(&self, change: &ClaimChange, claims: &mut Vec<Claim>) {
+        claims.retain_mut(|claim| {
+            if (claim.claim_id, &claim.owner) != (change.claim_id, self.session) {
+                return true;
             }
-            ClaimState::Reader | ClaimState::Writer | ClaimState::Standby => false,
-        };
-        (!needs_unlock).then(|| claims.remove(index))
+            // A gateway of an earlier build reports the end of a claim that has lost a QEMU.
+            claim.client_history = claim.client_history.max(change.client_history);
+            (claim.state == ClaimState::Locked && guard!("W3.lock-outlasts-clients"))
+                || (claim.client_history == ClientHistory::Lost
+                    && guard!("W2.loss-outlasts-report"))
+        });
     }
 
     /// `volume` is `None` if the name has another target than that of `change`.
@@ -222,6 +218,7 @@ impl Reporter<'_> {
             revision: self.revision,
             state: if is_writer { ClaimState::Writer } else { ClaimState::Reader },
             client_history: change.client_history,
+            overlaps_writer: false,
         });
         claims.last_mut()
     }

@@ -8,6 +8,7 @@ use qblock_protocol::{
 };
 use shell_words::quote;
 
+use super::writer::has_outdated_client;
 use super::{ClientStatus, Survey, check_unattached, find_head_claim, set_claim_state};
 use crate::machine::catalog::check_complete;
 use crate::machine::{CommandResult, StateMachine};
@@ -93,7 +94,7 @@ pub(super) fn complete_transfer(volume: &mut VolumeEntry, survey: &Survey, is_fe
         );
     }
     if let Some(claim) = find_head_claim_mut(volume, &destination_name) {
-        claim.revision = revision;
+        (claim.revision, claim.overlaps_writer) = (revision, false);
     }
 }
 
@@ -115,7 +116,6 @@ pub(super) fn mark_destination_stale(volume: &mut VolumeEntry) {
         && guard!("W6.destination-shares-staleness")
         && find_head_claim(volume, &destination_name).is_none()
     {
-        volume.closed_claims.retain(|claim| claim.owner.name != destination_name);
         volume.claims.push(Claim {
             claim_id: ClaimId::new(!source.claim_id.get()),
             owner: Holder { name: destination_name, session_id: 0 },
@@ -148,8 +148,11 @@ fn list_source_names(volume: &VolumeEntry) -> BTreeSet<&String> {
             None => volume.attachments.iter().map(|it| &it.gateway_name).collect(),
         };
     }
-    let active_claims =
-        || volume.claims.iter().filter(|claim| claim.is_writable() && claim.state.is_active());
+    let active_claims = || {
+        volume.claims.iter().filter(|claim| {
+            claim.is_writable() && claim.state.is_active() && !has_outdated_client(volume, claim)
+        })
+    };
     let names: BTreeSet<_> = active_claims()
         .filter(|claim| {
             claim.state == ClaimState::Writer || transfer_names.contains(&claim.owner.name)

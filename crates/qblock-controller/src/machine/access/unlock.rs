@@ -1,15 +1,15 @@
 //! `volume unlock`, by which an operator states that the stale guests are stopped (W3).
 
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{Claim, VolumeEntry, guard};
+use qblock_protocol::{Claim, ClientHistory, VolumeEntry, guard};
 
 use super::transfer::cancel_bare_transfer;
-use super::{AccessChange, ClientStatus, Survey, list_client_names};
+use super::{AccessChange, ClientStatus, Survey, list_client_names, restore_closed_claims};
 use crate::machine::{CommandResult, Output, StateMachine};
 
 impl StateMachine {
-    /// An unlock that lifts a restriction says nothing about the other claims. Only if there is none
-    /// does it end those without a responsive connection.
+    /// An unlock that lifts a restriction says nothing about the active claims. Only if there is none
+    /// does it end those. It never ends a claim whose connected client could reconnect.
     pub(in crate::machine) fn unlock_name(
         &mut self,
         name: String,
@@ -18,15 +18,11 @@ impl StateMachine {
         let Some(volume) = self.state.find_volume(&name) else {
             return self.unlock_former_name(name, survey);
         };
-        let mut volume = VolumeEntry::clone(volume);
+        let mut volume = restore_closed_claims(volume);
         if volume.is_restricted() {
             self.lift_restrictions(&mut volume, true, survey);
         } else {
-            volume.closed_claims.clear();
-            self.end_unlocked_claims(&mut volume, |claim| {
-                survey.get_claim_status(claim) != ClientStatus::Connected
-                    || !guard!("W3.unlock-keeps-connected-claim")
-            });
+            self.end_unlocked_claims(&mut volume, |claim| !survey.has_client(claim));
         }
         Ok(self.publish_access_change(volume, None))
     }
@@ -50,7 +46,7 @@ impl StateMachine {
         table.restricted_names.clear();
         table.locks_new_volumes = false;
         for claims in table.former_claims.values_mut().filter(|_| ends_stale_claims) {
-            claims.retain(|claim| survey.has_former_client(claim));
+            claims.retain(|claim| survey.has_client(claim));
         }
         self.publish_gateway_table(table);
         let revision = self.cluster().revision();
@@ -68,7 +64,7 @@ impl StateMachine {
         if !table.restricted_names.remove(&name) && claims.is_empty() {
             return Err(ControlError::VolumeNotFound { name });
         }
-        let kept_claims = claims.iter().filter(|claim| survey.has_former_client(claim));
+        let kept_claims = claims.iter().filter(|claim| survey.has_client(claim));
         table.former_claims.insert(name, kept_claims.cloned().collect());
         self.publish_gateway_table(table);
         Ok(Output::Access(AccessChange {
@@ -88,8 +84,13 @@ impl StateMachine {
         volume.permitted_gateways = None;
         volume.reserved_snapshot_names.clear();
         let claims = volume.claims.iter().filter(|claim| {
-            !claim.state.is_active()
-                && (volume.is_target_of(claim) || !survey.has_former_client(claim))
+            // Any other connection keeps its refusal without the claim. One of another target also
+            // keeps the name refused (W4).
+            let needs_claim = (claim.client_history >= ClientHistory::Reconnecting
+                && guard!("W3.unlock-keeps-connected-guest"))
+                || (volume.find_target(claim.snapshot_name.as_deref()) != Some(claim.target)
+                    && guard!("W4.unlock-keeps-former-client"));
+            !claim.state.is_active() && (!needs_claim || !survey.has_client(claim))
         });
         let claim_ids = Vec::from_iter(claims.map(|claim| claim.claim_id));
         self.end_unlocked_claims(volume, |claim| {
@@ -119,10 +120,9 @@ impl StateMachine {
 }
 
 impl Survey {
-    /// Returns whether `claim`, whose name has another target or none, has a connection. Its gateway
-    /// refuses new opens of that name, so the client of the former target has not been stopped (W4).
-    fn has_former_client(&self, claim: &Claim) -> bool {
-        guard!("W4.unlock-keeps-former-client")
+    /// Returns whether `claim` has a connection, which shows that a client has not been stopped.
+    fn has_client(&self, claim: &Claim) -> bool {
+        guard!("W3.unlock-keeps-connected-claim")
             && self.get_claim_status(claim) == ClientStatus::Connected
     }
 }

@@ -1,7 +1,11 @@
 //! `AttachWriter`, the only place that decides who may write (W3, W6).
 
+use std::collections::BTreeSet;
+
 use qblock_protocol::message::control::{AttachWriter, ControlError};
-use qblock_protocol::{AccessRefusal, Claim, ClaimState, VolumeEntry, WriterId, guard};
+use qblock_protocol::{
+    AccessRefusal, Claim, ClaimId, ClaimState, VolumeEntry, VolumeId, WriterId, guard,
+};
 
 use super::transfer::{cancel_bare_transfer, complete_transfer, mark_destination_stale};
 use super::{ClientStatus, Survey, find_head_claim, restore_closed_claims, set_claim_state};
@@ -47,7 +51,17 @@ impl StateMachine {
             return Ok(Output::Done);
         };
         survey.check_no_connected_writer(volume, &request)?;
-        let mut volume = volume.clone();
+        let mut volume = restore_closed_claims(volume);
+        let outdated_index = volume.claims.iter().position(|claim| {
+            request.writer_id == WriterId::Claim(claim.claim_id)
+                && has_outdated_client(&volume, claim)
+        });
+        if let Some(index) = outdated_index {
+            // The sender finds the refusal in the entry.
+            set_claim_state(&mut volume.claims[index], ClaimState::Displaced);
+            self.state.publish_volumes([volume]);
+            return Ok(Output::Done);
+        }
         let is_fenced = volume.holder.as_ref().is_some_and(|holder| *holder != request.holder);
         let exempt_name = update_transfer(&mut volume, &request, survey, is_fenced);
         for claim in volume.claims.iter_mut().filter(|claim| claim.is_writable()) {
@@ -62,10 +76,6 @@ impl StateMachine {
             }
         }
         if !volume.is_multi_attach {
-            restore_closed_claims(&mut volume, ClaimState::Displaced, |claim| {
-                survey.get_claim_status(claim) == ClientStatus::Silent
-            });
-            volume.closed_claims.clear();
             mark_destination_stale(&mut volume);
             volume.writer_revision = self.state.get_next_revision();
         }
@@ -77,6 +87,43 @@ impl StateMachine {
         self.state.publish_volumes([volume]);
         Ok(Output::Attached(attach_epoch))
     }
+
+    /// Sets `Claim::overlaps_writer` of those of `claim_ids` that are still readers.
+    pub(in crate::machine) fn mark_overlapping_claims(
+        &mut self,
+        volume_id: VolumeId,
+        claim_ids: &BTreeSet<ClaimId>,
+    ) {
+        let Some(previous) = self.cluster().get_volume(volume_id) else { return };
+        let mut volume = VolumeEntry::clone(previous);
+        for claim in volume.claims.iter_mut().filter(|claim| claim_ids.contains(&claim.claim_id)) {
+            claim.overlaps_writer |= claim.state == ClaimState::Reader;
+        }
+        if **previous != volume {
+            self.state.publish_volumes([volume]);
+        }
+    }
+}
+
+/// Lists the claims that need `Claim::overlaps_writer` if the holder has the volume open.
+pub(crate) fn list_overlapping_claim_ids(volume: &VolumeEntry) -> BTreeSet<ClaimId> {
+    let holder = (volume.holder.as_ref())
+        .filter(|_| !volume.is_multi_attach && volume.attachments.is_empty());
+    let claims = volume.iter_head_claims().filter(|claim| {
+        claim.is_gateway
+            && claim.state == ClaimState::Reader
+            && !claim.overlaps_writer
+            && holder.is_some_and(|holder| holder.name != claim.owner.name)
+            && volume.find_transfer_to(&claim.owner.name).is_none()
+    });
+    claims.map(|claim| claim.claim_id).collect()
+}
+
+/// Returns whether a client of `claim` can have cached blocks that another owner has overwritten since.
+pub(super) fn has_outdated_client(volume: &VolumeEntry, claim: &Claim) -> bool {
+    guard!("W3.overlapping-claim-never-writes")
+        && claim.overlaps_writer
+        && volume.find_transfer_to(&claim.owner.name).is_none()
 }
 
 impl Survey {

@@ -195,9 +195,12 @@ fn refuses_guest_after_revert_and_after_reuse_of_its_name() {
 /// The steps of docs/nbd.md, none of which is forced.
 #[test]
 #[ignore = "requires Debian on x86-64, and downloads QEMU and a kernel with apt-get"]
-fn needs_no_unlock_for_migration_revert_and_reuse_of_name_after_gateway_restart() {
+fn migrates_reverts_and_reuses_name_after_gateway_restart() {
     run_scenario(|scenario| {
         let (cluster, export_name) = (&scenario.cluster, scenario.attach_volume(0));
+        let close_volume = || {
+            cluster.run(if scenario.uses_id { "volume detach disk" } else { "volume unlock disk" })
+        };
         let mut guest =
             scenario.boot_guest(&cluster.get_gateway_address(0), &export_name, RECONNECT_SECONDS);
         guest.run_command(&format_write("base"));
@@ -214,7 +217,7 @@ fn needs_no_unlock_for_migration_revert_and_reuse_of_name_after_gateway_restart(
         scenario.restart_gateway("gateway-0", Signal::KILL);
         guest.run_command(&format_write("returned"));
         guest.quit();
-        cluster.run("volume detach disk");
+        close_volume();
         cluster.run("snapshot revert disk@base --yes");
 
         scenario.assert_text("base");
@@ -222,7 +225,7 @@ fn needs_no_unlock_for_migration_revert_and_reuse_of_name_after_gateway_restart(
         scenario.restart_gateway("gateway-0", Signal::KILL);
         guest.run_command(&format_write("reconnected"));
         guest.quit();
-        cluster.run("volume detach disk");
+        close_volume();
         cluster.run("volume delete disk --yes");
         cluster.run("volume create disk --size 16MiB");
 

@@ -89,34 +89,53 @@ fn ends_claim_only_by_its_owner_and_ignores_delayed_report() {
 }
 
 #[test]
-fn restores_closed_claim_only_in_failover_and_forced_command() {
+fn ends_claim_that_has_lost_reconnecting_client_only_by_unlock() {
+    for suffix in ["", "store-as-closed; "] {
+        assert_states(
+            &format!("open a; write a; reconnect a; close a; {suffix}"),
+            &[
+                ("open a; write a; close a", "a:writer holder:a"),
+                ("revert !VolumeOpen; delete !VolumeOpen; rename !VolumeOpen; unlock", ""),
+                ("attach b !VolumeOpen; force-attach b", "a:displaced id:b"),
+                ("unlock; revert; delete; create", ""),
+                ("remove a; revert", ""),
+                ("open b; write b; close b; open a; close a", "a:displaced holder:b"),
+                ("transfer b; open b; write b", "a:standby b:writer holder:b"),
+                ("force-revert", "a:locked"),
+                ("force-delete; create", "a:displaced"),
+                ("force-delete; create; unlock; open a; write a", "a:writer holder:a"),
+            ],
+        );
+    }
+}
+
+#[test]
+fn admits_claim_that_opened_beside_writer_only_as_destination() {
     assert_states(
-        "open a; write a; reconnect a; close a; ",
+        "open a; write a; open b; decline; ",
         &[
-            ("open a; write a; close a", "holder:a"),
-            ("revert; force-revert", ""),
-            ("delete; create", ""),
-            ("rename; create", ""),
-            ("attach b; force-attach c", "id:c"),
-            ("open b; write b; silence a; write b", "b:writer holder:b"),
-            ("unlock; force-revert", ""),
-            ("remove a; force-revert", ""),
-            ("silence a; open b; write b", "a:displaced b:writer holder:b"),
-            ("open a; close a; silence a; open b; write b", "a:displaced b:writer holder:b"),
-            ("open a; silence a; open b; write b; close a", "a:displaced b:writer holder:b"),
-            ("open a; force-revert", "a:locked"),
-            ("force-revert", "a:locked"),
-            ("force-detach b; force-detach", "a:locked"),
-            ("force-attach b", "a:displaced id:b"),
-            ("force-delete; create", "a:displaced"),
-            ("force-delete; create; unlock; open a; write a", "a:writer holder:a"),
+            ("write b !VolumeInUse", "a:writer b:reader holder:a"),
+            ("close a; delete !VolumeOpen; write b !StaleClaim", "b:displaced"),
+            ("silence a; write b !StaleClaim", "a:writer b:displaced holder:a"),
+            ("close a; transfer b c !InvalidSource", "b:reader holder:a"),
+            ("close a; close b; open b; write b", "b:writer holder:b"),
+            ("transfer b; write b; close a; fence; write b", "b:writer holder:b"),
         ],
     );
     assert_states(
-        "open a; write a; ",
+        "open a; write a; transfer b; open b; decline; ",
+        &[("lose a; fence; write b", "a:displaced b:writer holder:b")],
+    );
+}
+
+#[test]
+fn keeps_stale_claim_of_connected_qemu_at_unlock() {
+    assert_states(
+        "open a; negotiate-as-qemu a; write a; force-revert; ",
         &[
-            ("close a; force-revert", ""),
-            ("reconnect a; transfer b; open b; write b; close a; close b; force-revert", ""),
+            ("unlock; unlock-all", "a:locked"),
+            ("lose a; unlock", ""),
+            ("silence a; unlock-all", ""),
         ],
     );
 }

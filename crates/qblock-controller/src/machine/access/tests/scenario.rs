@@ -14,7 +14,9 @@ use qblock_protocol::{
     VolumeEntry, WriterId,
 };
 
-use crate::machine::{AdminRequest, ClientStatus, Command, Output, StateMachine, Survey};
+use crate::machine::{
+    AdminRequest, ClientStatus, Command, Output, StateMachine, Survey, list_overlapping_claim_ids,
+};
 
 #[derive(Default)]
 pub struct Scenario {
@@ -118,6 +120,21 @@ impl Scenario {
                     .publish_volumes([VolumeEntry { permitted_gateways, ..self.get_volume() }]);
                 return Ok(());
             }
+            // An earlier build has ended the claims.
+            ["store-as-closed"] => {
+                let mut volume = self.get_volume();
+                volume.closed_claims.append(&mut volume.claims);
+                self.machine.state.publish_volumes([volume]);
+                return Ok(());
+            }
+            // The holder declines another gateway's request to release the volume.
+            ["decline"] => {
+                let volume = self.get_volume();
+                let (volume_id, claim_ids) =
+                    (volume.volume_id, list_overlapping_claim_ids(&volume));
+                let command = Command::MarkOverlappingClaims { volume_id, claim_ids };
+                return self.machine.apply_command(command).map(drop);
+            }
             ["fence"] => return self.end_epoch(true),
             ["write", name] => return self.write_block(name),
             [action, name] => return self.run_client_step(action, name),
@@ -143,8 +160,12 @@ impl Scenario {
             "report" => status = client.claim.as_ref().map(|claim| claim.status),
             "report-displaced" => status = Some(ClaimStatus::Displaced),
             "close" => (client.is_connected, status) = (false, Some(ClaimStatus::Ended)),
-            // The gateway has lost a reconnecting client, and another connection has ended the loss.
+            // The gateway has lost a reconnecting client, and its next report says so.
             "reconnect" => client.claim.as_mut().unwrap().client_history = ClientHistory::Lost,
+            "negotiate-as-qemu" => {
+                client.claim.as_mut().unwrap().client_history = ClientHistory::Reconnecting;
+                status = Some(ClaimStatus::Adopted);
+            }
             "lose" => client.is_connected = false,
             "silence" | "resume" => client.is_silent = action == "silence",
             "restart" => client = Client { session_id: client.session_id + 1, ..Client::default() },
@@ -219,8 +240,9 @@ impl Scenario {
         if !request.keeps_epoch && survey.silent_holder.is_none() {
             self.end_epoch(false)?;
         }
-        let output =
-            self.machine.apply_command(Command::AttachWriter { request, is_gateway, survey })?;
+        let command = Command::AttachWriter { request: request.clone(), is_gateway, survey };
+        let output = self.machine.apply_command(command)?;
+        self.machine.check_writer_request(&request, is_gateway)?;
         assert!(matches!(output, Output::Attached(_)), "output={output:?}");
         Ok(())
     }
