@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""A gateway restarts under an idle guest, and another client writes one block through it (--unlock: the
-operator runs `volume unlock` instead). The gateway is later paused, and the guest is replaced elsewhere.
+"""A gateway restarts under an idle guest, and another client writes one block through it (--unlock: the guest
+reconnects for a read, and the operator runs `volume unlock`). The gateway is later paused, and the guest is replaced
+elsewhere.
 
 The stale guest must not overwrite its replacement's data. --delete: `volume delete --force` and `volume create`
 instead of the failover. --control: no other client and no unlock.
@@ -21,6 +22,7 @@ def test_failover():
         cluster.restart_gateway(0)
         time.sleep(5)
         if not IS_CONTROL and "--unlock" in sys.argv:
+            guest.check_command("read -P 1 0 4k")
             cluster.run_qblock("volume", "unlock", "quickstart")
         elif not IS_CONTROL:
             client = cluster.open_export(0, "quickstart")

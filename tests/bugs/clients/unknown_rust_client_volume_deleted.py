@@ -2,7 +2,8 @@
 """A Rust client opens a volume while it reaches no controller, and is then partitioned from the nodes too.
 
 `volume delete` without --force must be refused. --control: the client still reaches the nodes. Requires root.
---restart-nodes: the nodes restart during the partition.
+--restart-nodes: the nodes restart during the partition, and lose the announcement. The deletion then succeeds, and the
+client must get errors, also once a new volume has the name.
 """
 
 import os
@@ -47,7 +48,12 @@ def test_deletion():
             if not IS_CONTROL:
                 cluster.run_qblock("volume", "delete", "desktop", "--yes")
             return False, "every deletion before the unlock was refused"
-        return True, "the open volume was deleted without --force"
+        if "--restart-nodes" not in sys.argv:
+            return True, "the open volume was deleted without --force"
+        cluster.run_qblock("volume", "create", "desktop", "--size", "8M")
+        cluster.remove_partitions()
+        results = [client.run_command(f"await {request} volume 0 4096 0") for request in ("read", "write")]
+        return any(result.startswith("ok") for result in results), f"the deleted volume's client has {results=}"
 
 
 enter_network_namespace()

@@ -49,7 +49,9 @@ fn permits_second_writer_only_after_holder_drops_volume() {
         drop(volume);
 
         assert_writes_not_permitted(&earlier).await;
-        assert_content(&second, 0, &write_data(&second, 0, PAGE, 2).await).await;
+        assert_writes_not_permitted(&second).await;
+        let later = open_as(cluster, "fourth", "disk").await;
+        assert_content(&second, 0, &write_data(&later, 0, PAGE, 2).await).await;
     });
 }
 
@@ -285,20 +287,25 @@ fn applies_no_queued_or_later_write_of_old_handle_after_forced_revert() {
         assert_writes_not_permitted(&reopened).await;
         assert_content(&reopened, 0, &data).await;
         cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
-        assert_content(&volume, 0, &write_data(&reopened, 0, PAGE, 5).await).await;
+        assert_writes_not_permitted(&reopened).await;
+        assert_eq!(get_error_kind(volume.read(0, 1).await), Some(ErrorKind::NotPermitted));
+        let successor = client.open_volume("disk").await.unwrap();
+        assert_content(&reopened, 0, &write_data(&successor, 0, PAGE, 5).await).await;
     });
 }
 
 #[test]
-fn permits_waiting_writer_and_refuses_previous_holder_after_forced_detach() {
+fn permits_later_writer_and_refuses_previous_holder_after_forced_detach() {
     run_on_three_nodes(async |cluster, _, volume| {
         write_data(&volume, 0, PAGE, 1).await;
-        let second = open_as(cluster, "second", "disk").await;
+        let overlapping = open_as(cluster, "third", "disk").await;
 
         cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
 
         volume.write(0, generate_data(2, PAGE)).await.unwrap_err();
         assert_writes_not_permitted(&volume).await;
+        assert_writes_not_permitted(&overlapping).await;
+        let second = open_as(cluster, "second", "disk").await;
         assert_content(&volume, 0, &write_data(&second, 0, PAGE, 3).await).await;
     });
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use qblock_client::VolumeError;
 use qblock_client::admin::AdminError;
 use qblock_protocol::message::block::{Accept, Prepare, Read};
 use qblock_protocol::message::control::{
@@ -17,8 +18,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::attachment::{assert_writes_not_permitted, forbid_unclean_detach, kill_controllers};
 use crate::support::{
-    BLOCK, STRIPE, assert_content, assert_zeros, create_snapshot, create_volume, generate_data,
-    get_entry, measure_duration, open_as, run_on_three_nodes, write_data,
+    BLOCK, STRIPE, assert_content, assert_zeros, create_config, create_snapshot, create_volume,
+    generate_data, get_entry, measure_duration, open_as, run_on_three_nodes, write_data,
 };
 
 pub fn create_revert(is_forced: bool) -> VolumeCommand {
@@ -112,13 +113,14 @@ fn fails_forced_detach_while_holder_is_cut_off_with_majority() {
 }
 
 #[test]
-fn serves_reverted_content_to_reader_that_hears_no_controller() {
+fn serves_no_discarded_content_after_revert_to_reader_that_hears_no_controller() {
     run_on_three_nodes(async |cluster, _, volume| {
         let data = write_data(&volume, 0, BLOCK, 1).await;
         create_snapshot(cluster, "disk", "base").await;
         write_data(&volume, 0, BLOCK, 2).await;
         volume.close().await;
-        let reader = open_as(cluster, "reader", "disk").await;
+        let client = cluster.connect_client("rack-1", create_config("reader"));
+        let reader = client.open_volume("disk").await.unwrap();
         cluster.network().add_rule(RuleAction::Drop, |message| {
             message.is_reply::<Heartbeat>()
                 || (message.is_to("reader") && message.sender.starts_with("controller"))
@@ -126,7 +128,9 @@ fn serves_reverted_content_to_reader_that_hears_no_controller() {
 
         cluster.administer_volume("disk", create_revert(true)).await.unwrap();
 
-        assert_content(&reader, 0, &data).await;
+        let result = reader.read(0, BLOCK as usize).await;
+        assert!(matches!(result, Err(VolumeError::Reverted { .. })), "result={result:?}");
+        assert_content(&client.open_volume("disk").await.unwrap(), 0, &data).await;
     });
 }
 
@@ -145,7 +149,7 @@ fn refuses_writes_of_restarted_gateway_until_unlock() {
 
                 assert_writes_not_permitted(&reconnected).await;
                 cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
-                write_data(&reconnected, 0, BLOCK, 2).await;
+                write_data(&open_as(cluster, "first", "disk").await, 0, BLOCK, 2).await;
             });
         }
     }
@@ -390,7 +394,7 @@ fn seals_cleanly_after_replies_of_previous_leader_are_lost() {
 #[test]
 fn refuses_writes_that_were_queued_before_unlock() {
     for command in [create_revert(true), VolumeCommand::FORCED_DETACH] {
-        run_on_three_nodes(async |cluster, _, volume| {
+        run_on_three_nodes(async |cluster, client, volume| {
             create_snapshot(cluster, "disk", "base").await;
             let limit = VolumeCommand::Set { max_iops: Some(1), max_bandwidth: None, pool: None };
             cluster.administer_volume("disk", limit).await.unwrap();
@@ -408,6 +412,7 @@ fn refuses_writes_that_were_queued_before_unlock() {
 
             let (_, result) = join(join_all((0..16).map(write_block)), write_during_lock).await;
 
+            let volume = client.open_volume("disk").await.unwrap();
             assert_content(&volume, 4 * BLOCK, &vec![0; 13 * BLOCK as usize]).await;
             result.unwrap_err();
             write_data(&volume, 0, BLOCK, 2).await;
@@ -452,14 +457,14 @@ fn refuses_write_during_whose_wait_another_client_has_written_and_closed() {
 
 #[test]
 fn refuses_write_that_arrives_during_lock_and_starts_after_unlock() {
-    run_on_three_nodes(async |cluster, _, volume| {
+    run_on_three_nodes(async |cluster, client, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
         cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
         assert_writes_not_permitted(&volume).await;
         let stamp = volume.create_stamp();
         sleep(Duration::from_secs(1)).await;
         cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
-        write_data(&volume, 0, BLOCK, 2).await;
+        write_data(&client.open_volume("disk").await.unwrap(), 0, BLOCK, 2).await;
 
         volume.write_stamped(stamp, BLOCK, generate_data(3, BLOCK)).await.unwrap_err();
 

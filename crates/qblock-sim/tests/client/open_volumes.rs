@@ -337,6 +337,7 @@ fn completes_transfer_to_client_that_was_fenced_before_it_opened_destination() {
 #[test]
 fn admits_write_directly_after_forced_detach_of_another_client() {
     run_with_writer(false, async |cluster| {
+        cluster.kill_process("gateway-0");
         let volume = open_as(cluster, "second", "disk").await;
         let rule = cluster.network().add_rule(RuleAction::Hold, |message| {
             message.is_to("second") && message.is_reply::<PollSession>()
