@@ -2,12 +2,12 @@
 """A firewall resets a remote TCP guest's connection. The guest reconnects, writes and quits. A second connection has written too,
 and keeps the attachment meanwhile, as the old one does if the reconnection is immediate.
 
-Expected (docs/cli.md): the volume is closed, and a new volume of that name is writable from that address.
+Expected (docs/nbd.md): one unlock closes the volume, and a new volume of that name is writable from that address.
 """
 
 import subprocess
 
-from local_cluster import LocalCluster, enter_network_namespace, run_test, wait_until
+from local_cluster import LocalCluster, enter_network_namespace, run_test
 from tcp_guest import TcpQemuIo, use_remote_address, wait_for_disconnection
 
 
@@ -31,9 +31,9 @@ def test_reimage():
         assert "failed" not in guest.read_output(140)
         guest.process.communicate(b"quit\n")
         other.shutdown()
-        try:
-            wait_until(lambda: not cluster.get_volume_info("quickstart")["open_on"], 60)
-        except TimeoutError:
+        wait_for_disconnection(cluster, 0)
+        cluster.run_qblock("volume", "unlock", "quickstart")
+        if cluster.get_volume_info("quickstart")["open_on"]:
             return True, f"the volume stays open: {cluster.describe_volume('quickstart')}"
         cluster.run_qblock("volume", "delete", "quickstart", "--yes")
         cluster.run_qblock("volume", "create", "quickstart", "--size", "8M")
