@@ -48,7 +48,7 @@ an open would break promise 3 for the other groups. It affects a Rust client, an
 `tests/bugs/clients/unknown_gateway_volume_deleted.py`, and `refuses_deletion_revert_and_rename_while_only_nodes_know_client` in `crates/qblock-sim/tests/client/open_volumes.rs`.
 The script also runs with `--kill` and `--kill --rename`.
 `tests/bugs/clients/unknown_rust_client_volume_deleted.py` partitions a Rust client, and `keeps_announcement_of_unknown_gateway_after_its_kill_until_unlock` kills a gateway.
-That script with `--restart-nodes` is an expected failure.
+With `--restart-nodes`, that script checks that the missed client gets only errors.
 
 ## Review
 
@@ -59,3 +59,11 @@ to be impossible. The first was built, and of the second a record in memory. A d
 An independent model-run review of the later additions found that the last sentence above does not cover the expected failure, `--restart-nodes`, which a durable record
 would fix. Nor does it exclude a complete fix: a client could announce itself to each group before it first reads there, and an unforced command could ask a majority of
 each of the volume's groups. That costs a sync for such a read, and the command's availability.
+
+A third independent model-run review asked what the miss can cause. A first write needs the leader, which then knows the client, so a missed client has no acknowledged write. After a deletion its requests fail, and a
+gateway refuses the reused name (W4). After a rename, it reads the same volume. After a revert it read the reverted content beside its cache, which was a wrong answer; those reads now fail (W3), also after its gateway's restarts.
+What remains is an error after a deletion that the operator has ordered, with no lost write and no wrong answer.
+
+No rule removes that error entirely. Promise 3 has two members serve a read without a controller, also if their disks accept no write. After their restart, the cluster is in the same state with and without that client, so only refusing
+every unforced command after every restart would be safe. A durable announcement in each group that is read would narrow the miss to such disks. It is not built: it costs a sync before those reads, and a majority of every group for each command.
+The case is a condition in `docs/guarantees.md`. `gives_only_errors_to_unknown_guest_after_unforced_revert_or_deletion` and the script with `--restart-nodes` test what holds.

@@ -2,7 +2,8 @@
 """B1, V12: a migrated guest must not overwrite the data of its replacement, if that starts on a gateway with an older reader.
 
 The source's gateway dies at the end of the migration, before the destination has written. The guest is started
-again on gateway-2. --control omits the reader on gateway-2.
+again on gateway-2. A reader that has opened beside a writer makes gateway-2 refuse it, so the migrated guest continues.
+--control omits the reader on gateway-2.
 --unwritten: the guest has only read, so that the reader can also be the source. --restart: gateway-2 restarts before the write.
 """
 
@@ -27,13 +28,15 @@ def test_failover_after_migration():
         replacement = cluster.start_qemu(2, "v")
         if "--restart" in sys.argv:
             cluster.restart_gateway(2)
-        replacement.check_command("write -P 2 0 4k")
+        replacement_error = replacement.run_command("write -P 2 0 4k")
+        expects_refusal = not IS_CONTROL and "--unwritten" not in sys.argv
         for client in filter(None, [replacement, reader]):
             client.process.communicate(b"quit\n")
         time.sleep(1)
         error = destination.run_command("write -P 3 0 4k")
         value = cluster.open_export(2, "v").pread(1, 0)[0]
-        return value != 2, f"the old guest's write: error={error!r}; value={value}, and the replacement wrote 2"
+        is_bug = (replacement_error is not None, value) != (expects_refusal, 3 if expects_refusal else 2)
+        return is_bug, f"{replacement_error=}; the old guest's write: {error=}; {value=}"
 
 
 run_test(test_failover_after_migration)
