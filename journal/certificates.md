@@ -44,7 +44,7 @@ The model has one key and no purges, floors or changes. Reading the code for eac
 Two more came from the simulator:
 
 - A gateway was cut off from two witnesses, which the leader saw as up and never replaced. Every write failed. The voter now stores its position for it (`StoreOnWitnesses`).
-- A read needed the abort of a change, which waited for witnesses that were down. An abort now counts as part of the read.
+- A read needed the abort of a change, which waited for witnesses that were down. A voter that [excludes the activation](outcome-of-a-change.md) now aborts without them.
 
 **Wrong guess.** A node's resolution awaited its own promise, for undetected rollbacks. Removing that is safe, but the resolution then gave up the node's own pending write whenever its
 call to itself was the slowest. It stays, also because it can restore what a read without witnesses has returned.

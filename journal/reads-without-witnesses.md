@@ -39,26 +39,9 @@ A tombstone would fix a small discard, but a discard of a whole volume cannot st
 A node would have to tell the writer that its epoch precedes an uncompared reboot, and the renewal makes the writes in flight indeterminate. This was neither modelled nor built, and the loss is not known to be unavoidable.
 `keeps_unchanged_discard_after_restore_has_hidden_dead_write` is an expected failure.
 
-## The abort of a change: open
+## The abort of a change: fixed
 
-Only A and B vote during a change. With B down, a read needs A and C to abort it, so both phases of an abort do without silent witnesses. If A is then restored, A and B can still activate the change.
-C keeps another replica set under the same group epoch. The simulator shows the two outcomes: `keeps_outcome_of_change_after_restore_of_member_that_has_aborted_it` is an expected failure.
-By reasoning, a gateway with C's entry can then use B and C while another one uses A and the joining node, and each misses the other's acknowledged writes.
-
-`change_model.py` tries the simple rules; `change_output.txt` has the traces.
-
-| Phases that need the witnesses | Result |
-| --- | --- |
-| The joining node's activation (the present rule) | Two outcomes |
-| Also an activation that a prepare has found | Two outcomes |
-| Every second phase | Two outcomes: a complete abort rests on a lost promise |
-| Every phase | No violation in 208,632 states. Reads then wait for witnesses, against promise 3 |
-
-With this register, no rule that publishes an outcome without witnesses can work. Let only B have accepted the activation. A and C cannot see that, so they must abort. The restored A and B cannot tell this from a run
-in which B and C have activated the change, so they must activate it. A new ballot does not help, because its prepare also finds B's accept.
-
-So the read must do without an *outcome*. The register would keep the last rule. A and C would serve reads, and no writes, in the change's own epoch, once both have promised a higher ballot and neither has accepted
-the activation. A restore should then undo only those reads. That changes who votes in the gateway's read path and in the node, and was not built.
+An abort without witnesses could be erased, and the change then activated. [The outcome of a change](outcome-of-a-change.md) has the rule and the model.
 
 ## A witness file that cannot be written
 

@@ -44,7 +44,7 @@ surviving, since it may hold the last copy.
 
 ## Deciding the outcome
 
-Only D uses the lowest ballot, and only to activate, so the usual case is one round trip. Any
+Only D uses the lowest ballot, and only to activate, after [the promises of A and B](outcome-of-a-change.md). Any
 involved node proposes abort after 1 s without a message from D. A fixed timeout would abort every
 large change on a loaded machine, and a long one would stall writes when A dies during a change.
 

@@ -3,7 +3,7 @@
 //! Each phase needs a certificate (R20). But reads wait for an abort if one of the change's two voters
 //! is down, and must not wait for witnesses. So the activation is proposed only after both voters have
 //! promised its ballot, and a voter that has not done so aborts without witnesses. No restore can then
-//! lead to another outcome. See `journal/reads-without-witnesses.md`.
+//! lead to another outcome. See `journal/outcome-of-a-change.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

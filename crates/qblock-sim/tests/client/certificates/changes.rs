@@ -232,3 +232,23 @@ fn reads_after_promise_of_activation_once_witnesses_return() {
         read.await;
     });
 }
+
+/// An open issue: either outcome would have two running members. See `journal/outcome-of-a-change.md`.
+#[test]
+#[should_panic(expected = "the read waits for the witnesses")]
+fn reads_from_voter_and_leaving_and_joining_nodes_without_witnesses() {
+    run_fixture(async |fixture @ Fixture { cluster, voters, third, .. }| {
+        let reader = open_as(cluster, "second", "disk").await;
+        let (_, changing) = fixture.begin_limited_change(Message::is_activation).await;
+        let joining_id = changing.change.unwrap().joining.node_id;
+        let joining_name = cluster.borrow_state().get_node(joining_id).unwrap().name.clone();
+        let mut names = cluster.list_process_names();
+        names.retain(|name| ![&voters[0], third, &joining_name].contains(&name));
+        names.iter().for_each(|name| cluster.kill_process(name));
+
+        let data = generate_data(1, BLOCK);
+        let result = timeout(OBSERVATION_PERIOD, assert_content(&reader, 0, &data)).await;
+
+        assert!(result.is_ok(), "the read waits for the witnesses");
+    });
+}
