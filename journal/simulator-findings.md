@@ -234,3 +234,19 @@ They come from 201,000 schedules. The seeds repeat these failures only up to 410
 | 340058282 | A node lacked a record without evidence | It had been removed by force, and was then restored and started while the controllers were down. It sent no vote. [An undetected rollback](confirming-a-start.md#seed-340058282) |
 | 340050581 | A node kept one row too few for a key that it had missed (R16) | During a drain and a flatten. Its table was nearly empty, and no request failed. Not diagnosed |
 | 340056601 | The open of a snapshot failed with `NameUnconfirmed` after 2 s | Its volume was deleted by force during the open, so an error was right. The check expected `NotFound`, because every controller ran. Why the new leader did not answer in time is not known |
+
+## Seed 2150001841 on 2c3d2353
+
+A read got `NameReused`, which the checker did not allow. The product was right.
+
+| Time | Event |
+| --- | --- |
+| 2.593 s | `gateway-0` crashes while it has `volume-0` open, and restarts. Its claim stays, for a guest that may reconnect (W2) |
+| 3.942 s | A forced deletion of `volume-0` starts, together with a change of leader |
+| 3.948 s | The read starts on `gateway-0`, and must first open the name |
+| 4.125 s | A new `volume-0` exists |
+| 4.919 s | The open ends with the new volume, and is refused (W4) |
+
+The checker allowed this refusal on a restarted gateway if the volume that had the name at the request's start had a predecessor. Here that volume was
+itself the predecessor. The checker now accepts any other volume of the name. A test in `schedule/errors.rs` has the scenario, and shows that the
+refusal is still not allowed before the reuse, or on a gateway that has kept running.

@@ -75,6 +75,12 @@ impl RefusalCauses {
     fn has_predecessor(&self, volume: &VolumeEntry) -> bool {
         self.volumes.range(..volume.volume_id).any(|(_, earlier)| earlier.name == volume.name)
     }
+
+    /// Also counts a successor, because a request that overlaps a deletion can resolve its name afterwards.
+    fn is_name_reused(&self, volume: &VolumeEntry) -> bool {
+        (self.volumes.values())
+            .any(|other| other.name == volume.name && other.volume_id != volume.volume_id)
+    }
 }
 
 pub(super) struct ErrorChecker {
@@ -195,7 +201,7 @@ impl ErrorChecker {
                     ..
                 })),
                 _,
-            ) if causes.has_predecessor(volume) && self.cluster.was_stopped(gateway) => true,
+            ) if causes.is_name_reused(volume) && self.cluster.was_stopped(gateway) => true,
             (_, ErrorKind::InvalidArgument) => false,
             (_, ErrorKind::NotFound) => is_deleted || may_use_other_volume,
             (_, ErrorKind::NotPermitted) => {
@@ -218,4 +224,48 @@ fn has_export(state: &ClusterState, volume_id: VolumeId, export: &str) -> bool {
         !volume.is_deleting()
             && export.split_once('@').is_none_or(|(_, name)| volume.find_snapshot(name).is_some())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::message::control::VolumeCommand;
+
+    use super::{
+        AccessRefusal, Cluster, ControlError, ErrorChecker, RequestError, Schedule, VolumeError,
+    };
+    use crate::ClusterOptions;
+
+    /// Found by seed 2150001841: the read starts before the deletion, and opens its name after the reuse.
+    #[test]
+    fn allows_refusal_of_reused_name_only_on_restarted_gateway_after_reuse() {
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let checker = ErrorChecker::new(cluster.clone(), Schedule::generate(0, &[]));
+            cluster.create_volume("disk", false).await.unwrap();
+            cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+            cluster.kill_process("gateway-0");
+            cluster.start_process("gateway-0");
+            let volume = cluster.borrow_state().find_volume("disk").unwrap().clone();
+            let [restarted, running] = ["gateway-0", "gateway-1"].map(|gateway| {
+                checker.describe_request(gateway.into(), "disk".into(), volume.clone(), false)
+            });
+            let refusal = ControlError::AccessRefused(AccessRefusal::NameReused {
+                name: "disk".into(),
+                gateway_name: "gateway-0".into(),
+            });
+            let expected = VolumeError::Refused(refusal.clone());
+            assert!(!checker.is_error_allowed(&restarted, &expected));
+
+            let deletion = VolumeCommand::Delete { is_forced: true };
+            cluster.administer_volume("disk", deletion).await.unwrap();
+            cluster.create_volume("disk", false).await.unwrap();
+            let error = cluster.read("gateway-0", "disk", 0..1).await.unwrap_err();
+
+            assert!(
+                matches!(&error, RequestError::Volume(VolumeError::Refused(it)) if *it == refusal),
+                "error={error:?}"
+            );
+            checker.check_error(&restarted, &error);
+            assert!(!checker.is_error_allowed(&running, &expected));
+        });
+    }
 }
