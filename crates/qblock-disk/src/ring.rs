@@ -18,8 +18,9 @@ use rustix::fd::AsRawFd;
 use slab::Slab;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_local;
 
 use crate::descriptors::Descriptors;
 use crate::operation::{Operation, RawFile};
@@ -89,7 +90,7 @@ impl RawFile for RingFile {
             Err(error) => drop(sender.send(Err(error))),
             Ok(file) if matches!(operation, Operation::SetLength { .. }) => {
                 // `IORING_OP_FTRUNCATE` would require Linux 6.9.
-                spawn_blocking(move || drop(sender.send(execute_operation(&file, operation))));
+                Request { file, operation, done_bytes: 0, sender }.execute_on_thread_pool();
             }
             Ok(file) => {
                 let mut driver = self.ring.driver.borrow_mut();
@@ -164,7 +165,10 @@ impl Driver {
             };
             match is_complete {
                 Ok(false) => self.queued_keys.push_back(key),
-                Err(error) if is_transient(&error) => self.queued_keys.push_back(key),
+                // The thread pool delays and limits the further attempts.
+                Err(error) if is_transient(&error) => {
+                    self.requests.remove(key).execute_on_thread_pool()
+                }
                 result => {
                     let Request { operation, sender, .. } = self.requests.remove(key);
                     // The caller may have dropped its future.
@@ -190,6 +194,14 @@ fn is_transient(error: &io::Error) -> bool {
 }
 
 impl Request {
+    /// Executes the whole operation. Without a runtime, no caller waits for it.
+    fn execute_on_thread_pool(self) {
+        let Self { file, operation, sender, .. } = self;
+        if let Ok(runtime) = Handle::try_current() {
+            runtime.spawn_blocking(move || drop(sender.send(execute_operation(&file, operation))));
+        }
+    }
+
     /// Returns the submission entry for the part of the operation after `done_bytes`.
     fn build_entry(&mut self) -> squeue::Entry {
         let descriptor = Fd(self.file.as_raw_fd());
