@@ -2,6 +2,10 @@
 //!
 //! rustls performs the handshake and derives every key, through its interface for kernel TLS. Its own
 //! record layer allocates and copies each record up to three times. See `journal/request-path.md`.
+//!
+//! Both ends must be this implementation. After the handshake it accepts one handshake message, a
+//! `KeyUpdate` that fills exactly one record. A fragmented or coalesced one (section 5.1), or a session
+//! ticket (section 4.6.1), is valid TLS but ends the connection. The server sends no tickets.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
