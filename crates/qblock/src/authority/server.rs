@@ -12,7 +12,7 @@ use qblock_protocol::message::authority::{CertificateGrant, RequestCertificate};
 use qblock_protocol::message::control::{ControlError, GetStatus};
 use qblock_protocol::{ClusterState, Liveness, NodeId, Revision, Role};
 use qblock_rpc::{PeerIdentity, Router};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::client::get_authority_address;
 use super::token::{parse_creation_seconds, parse_enrolled_role};
@@ -22,6 +22,9 @@ use crate::units::{convert_to_unix_seconds, parse_label};
 
 /// Only the handshake checks a token's expiry time, so an open connection must not outlast it.
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(30);
+/// Time for which a request waits for a new cluster's map. It is below the client's timeout.
+const MAP_TIMEOUT: Duration = Duration::from_secs(40);
+const MAP_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers the time between the start of this process and its first reading of the clock.
 const START_MARGIN: Duration = Duration::from_secs(1);
 
@@ -90,6 +93,9 @@ impl Authority {
     ) -> Result<CertificateGrant> {
         let RequestCertificate { role, ref name, ref public_key_pem } = *request;
         ensure!(connect_time.elapsed() < MAX_CONNECTION_AGE, "the connection is too old");
+        if role != Role::Node {
+            self.wait_for_first_map().await;
+        }
         self.check_permission(peer, role, name).await.map_err(|error| {
             // The lost state included the revocations, so only an admin can vouch for a node.
             match error.downcast_ref() {
@@ -123,6 +129,17 @@ impl Authority {
             |address: &String| state.iter_nodes().any(|node| node.address == *address);
         state.group_count() == 0
             && self.provisioner.directory().read_node_addresses().iter().all(is_registered)
+    }
+
+    /// Returns once the cluster is not new, or after `MAP_TIMEOUT`. The caller reports the errors.
+    async fn wait_for_first_map(&self) {
+        let deadline = Instant::now() + MAP_TIMEOUT;
+        while self.is_cluster_new()
+            && self.admin.merge_leader_state().await.is_ok()
+            && Instant::now() < deadline
+        {
+            sleep(MAP_POLL_INTERVAL).await;
+        }
     }
 
     /// Also accepts a leader that awaits the nodes' confirmation, because those nodes can need a

@@ -73,6 +73,37 @@ fn keeps_node_reachable_after_its_first_certificate_has_expired() {
     assert_ne!(cluster.run_json("credentials show --cluster new")["serial"], first["serial"]);
 }
 
+#[test]
+fn enrolls_gateway_that_asks_before_first_nodes_have_started() {
+    let cluster = TestCluster::prepare();
+    let [controller, authority] = [(); 2].map(|()| generate_loopback_address());
+    cluster.run(&format!(
+        "cluster init --nodes 3 --groups 16 --controllers {controller} --authority {authority}"
+    ));
+    cluster.run("credentials issue controller controller-0 --output first");
+    let _services = [
+        format!("controller run --cluster first --data first/data --listen {controller}"),
+        "authority run".into(),
+    ]
+    .map(|arguments| cluster.start_service(&arguments));
+    wait_until(|| TcpStream::connect(authority).is_ok(), |&is_listening| is_listening);
+    cluster.run("credentials create-token gateway --output gateway.token");
+    cluster.run("credentials create-token node --output node.token");
+    cluster.run_until_success("credentials enroll a --token node.token --output a");
+
+    let mut enrollment =
+        cluster.start_service("credentials enroll g --token gateway.token --output g");
+    let _nodes = ["a", "b", "c"].map(|name| {
+        cluster.run(&format!("credentials enroll {name} --token node.token --output {name}"));
+        cluster.start_service(&format!(
+            "node run --cluster {name} --data {name}/data --quota 64M --host {name} --rack {name} --listen {}",
+            generate_loopback_address()
+        ))
+    });
+
+    assert!(enrollment.0.wait().unwrap().success());
+}
+
 fn wait_until_expired(expires_unix_seconds: u64) {
     wait_until(|| UNIX_EPOCH.elapsed().unwrap().as_secs(), |&now| now > expires_unix_seconds);
 }
