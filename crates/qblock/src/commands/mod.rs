@@ -23,11 +23,13 @@ mod upgrade;
 mod usage;
 mod volume;
 
+use std::ffi::OsString;
 use std::io::{IsTerminal, Write, stderr};
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use anyhow::Result;
+use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
 use qblock_client::admin::AdminError;
@@ -166,8 +168,10 @@ pub fn run_command_line() -> ExitCode {
 }
 
 fn run_command() -> Result<()> {
-    let mut arguments = std::env::args_os().collect();
+    let mut arguments = Vec::from_iter(std::env::args_os());
+    trim_refused_values(&mut arguments);
     append_file_options(CommandLine::command(), &mut arguments)?;
+    trim_refused_values(&mut arguments);
     let CommandLine { command, options } = CommandLine::parse_from(arguments);
     let _log_guard = initialize_logging();
     // Controllers, gateways and `fsck` have a connection to every node.
@@ -176,6 +180,22 @@ fn run_command() -> Result<()> {
         tracing::warn!(%error, "cannot raise the open file limit");
     }
     LocalRuntime::new()?.block_on(command.run(&options))
+}
+
+/// Removes the white space around each value that its option refuses, such as a count with a final CR.
+/// A path keeps its white space.
+fn trim_refused_values(arguments: &mut [OsString]) {
+    while let Err(error) = CommandLine::command().try_get_matches_from(&*arguments)
+        && let Some(ContextValue::String(value)) = error.get(ContextKind::InvalidValue)
+        && value.trim() != value
+        && let Some((argument, trimmed)) = arguments.iter_mut().find_map(|argument| {
+            let prefix = argument.to_str()?.strip_suffix(value)?;
+            let trimmed = format!("{prefix}{}", value.trim());
+            (prefix.is_empty() || prefix.ends_with('=')).then_some((argument, trimmed))
+        })
+    {
+        *argument = trimmed.into();
+    }
 }
 
 /// A thread writes the log, so that a blocked standard error loses lines but stops no request.

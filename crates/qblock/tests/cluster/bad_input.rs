@@ -31,6 +31,17 @@ fn rejects_invalid_options_before_creating_anything() {
 }
 
 #[test]
+fn accepts_counts_within_white_space_but_keeps_that_of_path() {
+    let cluster = TestCluster::prepare();
+    let mut command = cluster.create_command("cluster init --controllers 127.0.0.1:1");
+
+    let output = command.args(["--cluster", " new ", "--nodes", " 3\r", "--groups=16 "]).output();
+
+    assert!(output.as_ref().unwrap().status.success(), "output={output:?}");
+    assert!(cluster.resolve_path(" new ").join("cluster.toml").exists());
+}
+
+#[test]
 fn refuses_to_create_cluster_among_other_files() {
     let cluster = TestCluster::prepare();
     fs::create_dir(cluster.path()).unwrap();
