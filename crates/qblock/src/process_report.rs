@@ -1,13 +1,18 @@
 //! What every long-running process does in the background: it reports itself to the leader, follows
 //! replaced controllers, and renews its certificate.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Error, anyhow};
 use qblock_client::ClusterDirectory;
-use qblock_gateway::Gateway;
+use qblock_gateway::{Gateway, GatewayCounters};
 use qblock_protocol::message::control::{ProcessReport, ReportProcess};
+use qblock_protocol::message::inspect::VolumeActivity;
+use qblock_protocol::message::traffic::ReportCompletedRequests;
 use qblock_protocol::{Role, VersionRange};
 use qblock_quorum::{Cluster, ControllersUnavailable};
 use tokio::time::{sleep, timeout};
@@ -18,6 +23,8 @@ use crate::service::read_host_name;
 use crate::units::convert_to_unix_seconds;
 
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Longest time between a gateway's count of its requests and the leader's receipt of that.
+const MAX_TOTALS_AGE: Duration = Duration::from_secs(2);
 /// A node's counters travel in its heartbeats, so its report rarely changes.
 const NODE_REPORT_INTERVAL: Duration = Duration::from_secs(8);
 /// Time within which every running process learns of a new controller.
@@ -60,6 +67,7 @@ impl<'a> ProcessReporter<'a> {
         let probes_links = self.gateway.is_some() || role == Role::Controller;
         tokio::select! {
             never = self.cluster.run_link_probes(), if probes_links => match never {},
+            never = self.report_completed_requests() => match never {},
             error = self.send_reports() => error,
             never = run_renewal(self.directory) => match never {},
         }
@@ -100,6 +108,20 @@ impl<'a> ProcessReporter<'a> {
         }
     }
 
+    async fn report_completed_requests(&self) -> Infallible {
+        let Some(gateway) = self.gateway else { return pending().await };
+        let host = read_host_name();
+        loop {
+            if let Ok(counters) = gateway.collect_counters().await {
+                let totals = sum_completed_requests(&counters);
+                let request = ReportCompletedRequests { host: host.clone(), totals };
+                // The leader dates the totals by their arrival, so outdated ones are not repeated.
+                timeout(MAX_TOTALS_AGE, self.cluster.call_controller(&request)).await.ok();
+            }
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
     async fn create_report(&self) -> ProcessReport {
         let certificate = read_current_certificate(self.directory).await;
         let counters = match self.gateway {
@@ -116,4 +138,17 @@ impl<'a> ProcessReporter<'a> {
             gateway: counters.map(|counters| Box::new(counters.to_report())),
         }
     }
+}
+
+fn sum_completed_requests(counters: &GatewayCounters) -> BTreeMap<String, VolumeActivity> {
+    let mut totals = BTreeMap::<_, VolumeActivity>::new();
+    for (name, requests) in counters.workers.iter().flat_map(|worker| &worker.client.volumes) {
+        let total = totals.entry(name.clone()).or_default();
+        total.read_count += requests.read_count;
+        total.read_bytes += requests.read_bytes;
+        total.write_count += requests.write_count + requests.discard_count;
+        total.written_bytes += requests.write_bytes;
+    }
+    totals.retain(|_, total| *total != VolumeActivity::default());
+    totals
 }

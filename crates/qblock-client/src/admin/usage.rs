@@ -1,4 +1,4 @@
-//! Space and activity of each volume, summed from the nodes' counters.
+//! Space and activity of each volume, from the counters of the nodes and gateways.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,7 +7,10 @@ use futures::StreamExt;
 use futures::future::{join, join3};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::control::VolumeTraffic;
-use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeActivity, VolumeUsage};
+use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeUsage};
+use qblock_protocol::message::traffic::{
+    ListRepairedBytes, ListRequestRates, RequestRateList, iter_serving_gateway_names,
+};
 use qblock_protocol::{
     ClusterState, LayerId, NodeId, STRIPE_BYTES, VolumeEntry, VolumeId, compute_device_bytes,
 };
@@ -18,14 +21,13 @@ use tokio::time::{Instant, sleep, timeout};
 use super::coverage::Coverage;
 use super::{Admin, AdminError};
 
-const COUNTER_COUNT: usize = 5;
-/// Without a leader, the usage is reported without latencies.
+/// Without a leader, the usage is reported without latencies and request rates.
 const TRAFFIC_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct UsageReport {
     pub volumes: Vec<UsageSummary>,
-    /// Sizes and writes are extrapolated from the other nodes. The reads of these are omitted.
+    /// Sizes and growth are extrapolated from the other nodes.
     pub unreachable_nodes: Vec<String>,
     /// Groups of which no member has answered. A volume's figures can then be far too low.
     pub unmeasured_group_count: u32,
@@ -45,11 +47,13 @@ pub struct UsageSummary {
     /// Blocks in the layers of other volumes on which this clone is based.
     pub shared_bytes: u64,
     pub growth_bytes_per_second: f64,
-    /// Requests that reach the nodes. Reads from a gateway's memory are not included.
-    pub reads_per_second: f64,
-    pub writes_per_second: f64,
-    pub read_bytes_per_second: f64,
-    pub written_bytes_per_second: f64,
+    /// Requests that gateways have completed. Unknown without a leader, and while a gateway that has
+    /// the volume open does not report.
+    pub reads_per_second: Option<f64>,
+    /// Includes discards.
+    pub writes_per_second: Option<f64>,
+    pub read_bytes_per_second: Option<f64>,
+    pub written_bytes_per_second: Option<f64>,
     /// Mean over the requests that the gateways have reported meanwhile, if any.
     pub latency_seconds: Option<f64>,
     /// The part of the latency that the requests waited for the volume's limits and share.
@@ -60,24 +64,37 @@ pub struct UsageSummary {
 #[derive(Default)]
 struct Totals {
     layer_bytes: BTreeMap<LayerId, u64>,
-    rates: [f64; COUNTER_COUNT],
+    growth_bytes_per_second: f64,
+    /// The write requests that the nodes have accepted.
+    accepts_per_second: f64,
+}
+
+/// One volume's counters on one node.
+#[derive(Clone, Copy, Default)]
+struct Counters {
+    required_bytes: u64,
+    repaired_bytes: u64,
+    accept_count: u64,
 }
 
 /// Keyed by volume and gateway name.
 type GatewayTraffic = BTreeMap<(String, String), VolumeTraffic>;
 
 struct NodeSamples {
-    earlier: Vec<(VolumeId, [u64; COUNTER_COUNT])>,
-    later: Vec<VolumeUsage>,
+    earlier: BTreeMap<VolumeId, Counters>,
+    later: BTreeMap<VolumeId, Counters>,
+    usages: Vec<VolumeUsage>,
     interval: Duration,
 }
 
 impl Admin {
-    /// Samples every node twice, `interval` apart, for one volume or for all.
+    /// Samples every node twice, `interval` apart, for one volume or for all. The request rates cover
+    /// the latest `rate_window`.
     pub async fn measure_usage(
         &self,
         volume_name: Option<&str>,
         interval: Duration,
+        rate_window: Duration,
     ) -> Result<UsageReport, AdminError> {
         let selected_volume = match volume_name {
             Some(name) => Some(self.fetch_volume(name).await?),
@@ -105,12 +122,14 @@ impl Admin {
                 }
             }
         };
-        let ((), traffic, retained_bytes) = join3(
-            sample_nodes,
-            self.measure_traffic(interval),
-            self.measure_retained_bytes(volume_id),
-        )
-        .await;
+        let measure_requests = async {
+            let traffic = self.measure_traffic(interval).await;
+            let request = ListRequestRates { window: rate_window };
+            let rates = timeout(TRAFFIC_TIMEOUT, self.query_leader(&request)).await;
+            (traffic, rates.ok().and_then(Result::ok))
+        };
+        let ((), (traffic, rates), retained_bytes) =
+            join3(sample_nodes, measure_requests, self.measure_retained_bytes(volume_id)).await;
         unreachable_nodes.sort();
         let state = self.cluster.state();
         let coverage = Coverage::compute(&state, &answered_ids);
@@ -119,7 +138,15 @@ impl Admin {
             .map(|volume| {
                 let retained_bytes = retained_bytes.get(&volume.volume_id).copied().unwrap_or(0);
                 let traffic = traffic.get(&volume.name);
-                summarize_usage(&state, volume, &totals, coverage, retained_bytes, traffic)
+                summarize_usage(
+                    &state,
+                    volume,
+                    &totals,
+                    coverage,
+                    retained_bytes,
+                    traffic,
+                    rates.as_ref(),
+                )
             });
         let unmeasured_group_count = coverage.unmeasured_group_count;
         let is_measured = unmeasured_group_count < state.group_count();
@@ -168,39 +195,54 @@ impl Admin {
         request: &GetVolumeUsage,
         interval: Duration,
     ) -> Result<NodeSamples, CallError> {
-        let earlier =
-            self.cluster.call_node(node_id, request).await?.iter().map(extract_counters).collect();
+        let (_, earlier) = self.fetch_node_counters(node_id, request).await?;
         let start_time = Instant::now();
         sleep(interval).await;
-        let later = self.cluster.call_node(node_id, request).await?;
-        Ok(NodeSamples { earlier, later, interval: start_time.elapsed() })
+        let (usages, later) = self.fetch_node_counters(node_id, request).await?;
+        Ok(NodeSamples { earlier, later, usages, interval: start_time.elapsed() })
     }
-}
 
-fn extract_counters(usage: &VolumeUsage) -> (VolumeId, [u64; COUNTER_COUNT]) {
-    let VolumeActivity { read_count, read_bytes, write_count, written_bytes } = usage.activity;
-    let required_bytes = usage.layers.iter().map(|layer| layer.required_bytes).sum();
-    (usage.volume_id, [required_bytes, read_count, read_bytes, write_count, written_bytes])
+    async fn fetch_node_counters(
+        &self,
+        node_id: NodeId,
+        request: &GetVolumeUsage,
+    ) -> Result<(Vec<VolumeUsage>, BTreeMap<VolumeId, Counters>), CallError> {
+        let (usages, repaired_bytes) = join(
+            self.cluster.call_node(node_id, request),
+            self.cluster.call_node(node_id, &ListRepairedBytes),
+        )
+        .await;
+        // A node of an earlier build lacks the second method.
+        let (usages, repaired_bytes) = (usages?, repaired_bytes.unwrap_or_default());
+        let counters = usages.iter().map(|usage| {
+            let counters = Counters {
+                required_bytes: usage.layers.iter().map(|layer| layer.required_bytes).sum(),
+                repaired_bytes: repaired_bytes.get(&usage.volume_id).copied().unwrap_or(0),
+                accept_count: usage.activity.write_count,
+            };
+            (usage.volume_id, counters)
+        });
+        let counters = counters.collect();
+        Ok((usages, counters))
+    }
 }
 
 fn add_samples(totals: &mut BTreeMap<VolumeId, Totals>, samples: &NodeSamples) {
-    let mut differences = BTreeMap::<_, [i128; COUNTER_COUNT]>::new();
-    let earlier = samples.earlier.iter().map(|&counters| (counters, -1));
-    let later = samples.later.iter().map(|usage| (extract_counters(usage), 1));
-    for ((volume_id, values), sign) in earlier.chain(later) {
-        for (sum, value) in differences.entry(volume_id).or_default().iter_mut().zip(values) {
-            *sum += sign * i128::from(value);
-        }
+    let seconds = samples.interval.as_secs_f64();
+    for volume_id in BTreeSet::from_iter(samples.earlier.keys().chain(samples.later.keys())) {
+        let [earlier, later] = [&samples.earlier, &samples.later]
+            .map(|counters| counters.get(volume_id).copied().unwrap_or_default());
+        let change_bytes = later.required_bytes as f64 - earlier.required_bytes as f64;
+        // The other counters return to zero when the node restarts.
+        let repaired_bytes = later.repaired_bytes.saturating_sub(earlier.repaired_bytes) as f64;
+        let accept_count = later.accept_count.saturating_sub(earlier.accept_count) as f64;
+        let totals = totals.entry(*volume_id).or_default();
+        // The repair of an overwritten block takes no additional space.
+        totals.growth_bytes_per_second +=
+            (change_bytes - change_bytes.clamp(0.0, repaired_bytes)) / seconds;
+        totals.accepts_per_second += accept_count / seconds;
     }
-    for (volume_id, differences) in differences {
-        let rates = &mut totals.entry(volume_id).or_default().rates;
-        for (index, difference) in differences.into_iter().enumerate() {
-            // A node's request counters return to zero when it restarts.
-            let difference = if index == 0 { difference } else { difference.max(0) };
-            rates[index] += difference as f64 / samples.interval.as_secs_f64();
-        }
-    }
-    for usage in &samples.later {
+    for usage in &samples.usages {
         let layer_bytes = &mut totals.entry(usage.volume_id).or_default().layer_bytes;
         for layer in &usage.layers {
             *layer_bytes.entry(layer.layer_id).or_default() += layer.required_bytes;
@@ -215,6 +257,7 @@ fn summarize_usage(
     coverage: Coverage,
     retained_bytes: u64,
     traffic: Option<&VolumeTraffic>,
+    rate_list: Option<&RequestRateList>,
 ) -> UsageSummary {
     let no_totals = Totals::default();
     let get_totals = |volume: &VolumeEntry| totals.get(&volume.volume_id).unwrap_or(&no_totals);
@@ -231,9 +274,16 @@ fn summarize_usage(
             sum_layers(source, &|layer_id| source.is_in_chain(layer_id, parent.layer_id));
         next_parent = source.parent;
     }
-    let [growth_bytes, reads, read_bytes, writes, written_bytes] = get_totals(volume).rates;
-    // Repair and moves also add copies, but a write adds at most one stripe.
-    let growth_bytes = growth_bytes.min(writes * STRIPE_BYTES as f64);
+    let Totals { growth_bytes_per_second, accepts_per_second, .. } = *get_totals(volume);
+    // A move adds copies before it releases others, but a write adds at most one stripe.
+    let growth_bytes = growth_bytes_per_second.min(accepts_per_second * STRIPE_BYTES as f64);
+    let rates = rate_list
+        .filter(|list| {
+            let stopped_names = &state.gateways().value.stopped_names;
+            iter_serving_gateway_names(volume)
+                .all(|name| list.gateway_names.contains(name) || stopped_names.contains(name))
+        })
+        .map(|list| list.volumes.get(&volume.name).copied().unwrap_or_default());
     let compute_mean_seconds = |get_microseconds: fn(&VolumeTraffic) -> u64| {
         traffic.map(|sum| get_microseconds(sum) as f64 / 1e6 / sum.request_count as f64)
     };
@@ -247,10 +297,10 @@ fn summarize_usage(
         snapshot_bytes,
         shared_bytes,
         growth_bytes_per_second: coverage.estimate_rate(growth_bytes),
-        reads_per_second: reads,
-        writes_per_second: coverage.estimate_rate(writes),
-        read_bytes_per_second: read_bytes,
-        written_bytes_per_second: coverage.estimate_rate(written_bytes),
+        reads_per_second: rates.map(|it| it.reads_per_second),
+        writes_per_second: rates.map(|it| it.writes_per_second),
+        read_bytes_per_second: rates.map(|it| it.read_bytes_per_second),
+        written_bytes_per_second: rates.map(|it| it.written_bytes_per_second),
         latency_seconds: compute_mean_seconds(|sum| sum.latency_microseconds),
         queued_seconds: compute_mean_seconds(|sum| {
             sum.queued_microseconds.min(sum.latency_microseconds)

@@ -18,6 +18,7 @@ use super::omitted_volumes::OmittedVolumes;
 use super::process::ProcessReports;
 use super::resolution::ResolutionTracker;
 use super::session::Sessions;
+use super::traffic::TrafficHistory;
 use super::{HandlerError, HandlerResult, Replica, wait_for_majority};
 use crate::machine::{Command, Output, StateMachine};
 
@@ -32,6 +33,7 @@ pub(super) struct Leader {
     pub nodes: RefCell<NodeMonitor>,
     pub sessions: RefCell<Sessions>,
     pub processes: RefCell<ProcessReports>,
+    pub traffic: RefCell<TrafficHistory>,
     pub links: RefCell<LinkMonitor>,
     pub hold_deadlines: RefCell<HoldDeadlines>,
     pub resolution: RefCell<ResolutionTracker>,
@@ -62,6 +64,7 @@ impl Leader {
             nodes: RefCell::default(),
             sessions: RefCell::new(Sessions::new(term)),
             processes: RefCell::default(),
+            traffic: RefCell::default(),
             links: RefCell::default(),
             hold_deadlines: RefCell::default(),
             resolution: RefCell::default(),

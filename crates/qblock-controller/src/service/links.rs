@@ -8,6 +8,7 @@ use qblock_protocol::message::link::{
     AssignmentId, CheckLinks, GetLinkStatus, LinkAssignment, LinkStatus, ProcessName, ReportLinks,
     format_admin_gateway_name,
 };
+use qblock_protocol::message::traffic::iter_serving_gateway_names;
 use qblock_protocol::{Liveness, NodeEntry, NodeId, NodeMode, Role, guard};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
@@ -230,11 +231,7 @@ impl Leader {
         let state = machine.cluster();
         // The gateway table is no filter: it omits a gateway with an administrator's certificate, and a
         // stopped gateway can restart and serve without reaching the leader.
-        let names = state.iter_volumes().flat_map(|volume| {
-            let claims = volume.claims.iter().filter(|it| it.is_gateway && it.state.is_active());
-            (volume.attachments.iter().flat_map(|it| volume.iter_gateway_names(it)))
-                .chain(claims.map(|claim| &claim.owner.name))
-        });
+        let names = state.iter_volumes().flat_map(|volume| iter_serving_gateway_names(volume));
         let serving_gateway_names = names
             .filter(|name| !state.revocations().contains(Role::Gateway, name))
             .cloned()

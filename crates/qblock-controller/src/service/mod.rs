@@ -27,6 +27,7 @@ mod session;
 mod status;
 mod survey;
 mod tick;
+mod traffic;
 mod upgrade;
 
 use std::cell::RefCell;
@@ -123,6 +124,8 @@ impl Service {
             .add_leader_route(Leader::handle_list_processes)
             .add_leader_route(Leader::handle_report_links)
             .add_leader_route(Leader::handle_check_links)
+            .add_leader_route(Leader::handle_report_completed_requests)
+            .add_leader_route(Leader::handle_list_request_rates)
             .add_leader_route(Leader::handle_get_link_status)
             .add_leader_route(Leader::handle_list_pools)
             .add_leader_route(Leader::handle_get_upgrade_status)

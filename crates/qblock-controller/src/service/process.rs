@@ -17,7 +17,7 @@ use crate::machine::Command;
 /// Time without a report after which a process counts as stopped.
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A gateway reports more often than a node.
-const GATEWAY_REPORT_TIMEOUT: Duration = Duration::from_secs(8);
+pub(super) const GATEWAY_REPORT_TIMEOUT: Duration = Duration::from_secs(8);
 const REPORT_RETENTION: Duration = Duration::from_hours(1);
 
 pub(super) type ProcessReports = BTreeMap<(Role, String), (Instant, ProcessReport)>;

@@ -410,6 +410,12 @@ impl<'a> CatchUp<'a> {
         }
         if block.is_some() {
             self.join.changes.record_received_block(self.join.offer.reason);
+            // After any other change, the leaving member releases as much.
+            if let ChangeReason::Replacement | ChangeReason::EarlyReplacement =
+                self.join.offer.reason
+            {
+                replica.activity.record_repaired_copy(key.volume_id);
+            }
         }
         Ok(())
     }

@@ -288,6 +288,7 @@ async fn repair_payload(replica: &Replica, repair: PayloadRepair) -> RepairOutco
     let content = Content::Block(pages);
     let result = replica.store.accept(key, state.ballot, record, &content, &mut reservation);
     let Ok(sequence) = result else { return RepairOutcome::Failed };
+    replica.activity.record_repaired_copy(key.volume_id);
     replica.entries.check_high_water();
     replica.log.wait_until_durable(sequence).await;
     let mut counters = replica.counters.borrow_mut();

@@ -27,6 +27,7 @@ use std::rc::Rc;
 
 use qblock_protocol::message::link::ListConnectedGateways;
 use qblock_protocol::message::session::StoreFence;
+use qblock_protocol::message::traffic::ListRepairedBytes;
 use qblock_rpc::Router;
 
 pub(crate) use self::acceptor::Acceptor;
@@ -85,5 +86,8 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(replica, inspect::handle_list_copies))
         .route(bind_handler(replica, inspect::handle_locate_block))
         .route(bind_handler(replica, inspect::handle_get_volume_usage))
+        .route(bind_handler(replica, async |replica: &Replica, ListRepairedBytes| {
+            replica.activity.list_repaired_bytes()
+        }))
         .route(bind_handler(replica, snapshot_usage::handle_measure_snapshots))
 }

@@ -14,5 +14,6 @@ pub mod relay;
 pub mod repair;
 pub mod rows;
 pub mod session;
+pub mod traffic;
 pub mod upgrade;
 mod volume_list;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use qblock_client::admin::{AdminError, CopyChecker};
+use qblock_client::admin::{AdminError, CopyChecker, NodeState};
 use qblock_protocol::GroupId;
 use qblock_protocol::message::block::Accept;
-use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
-use qblock_sim::{ClusterOptions, RuleAction, wait_until};
+use qblock_protocol::message::control::{GetStatus, NodeCommand, VolumeCommand};
+use qblock_sim::{ClusterOptions, Message, RuleAction, wait_until};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -123,7 +123,7 @@ fn reports_no_growth_during_repair_of_idle_volume_and_no_usage_without_nodes() {
         }
         let start_count = count_slots();
 
-        let report = admin.measure_usage(None, TIMEOUT / 6).await.unwrap();
+        let report = admin.measure_usage(None, TIMEOUT / 6, TIMEOUT).await.unwrap();
 
         assert!(report.is_measured && report.unreachable_nodes.is_empty());
         assert!(count_slots() > start_count.map(|count| count + 50), "start_count={start_count:?}");
@@ -131,6 +131,82 @@ fn reports_no_growth_during_repair_of_idle_volume_and_no_usage_without_nodes() {
 
         cluster.list_node_names().iter().for_each(|name| cluster.kill_process(name));
 
-        assert!(!admin.measure_usage(None, TIMEOUT / 60).await.unwrap().is_measured);
+        assert!(!admin.measure_usage(None, TIMEOUT / 60, TIMEOUT).await.unwrap().is_measured);
+    });
+}
+
+#[test]
+fn reports_no_growth_during_repair_of_volume_that_is_only_overwritten() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
+        let admin = cluster.connect_admin();
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.kill_process("node-2");
+        write_data(&volume, BLOCK as u64, 200 * BLOCK, 1).await;
+        sleep(TIMEOUT / 6).await;
+        cluster.start_process("node-2");
+        let count_slots =
+            || cluster.get_node("node-2").map_or(0, |node| node.store().get_usage().required_slots);
+        while count_slots() < 2 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let start_count = count_slots();
+        let overwrite_block = async {
+            for value in 2..50 {
+                sleep(TIMEOUT / 1000).await;
+                write_data(&volume, 0, BLOCK, value).await;
+            }
+        };
+
+        let (report, ()) =
+            tokio::join!(biased; admin.measure_usage(None, TIMEOUT / 6, TIMEOUT), overwrite_block);
+
+        assert!(count_slots() > start_count + 50, "start_count={start_count}");
+        let growth_bytes =
+            report.unwrap().volumes[0].growth_bytes_per_second * (TIMEOUT / 6).as_secs_f64();
+        assert!(growth_bytes.abs() <= 2.0 * BLOCK as f64, "growth_bytes={growth_bytes}");
+    });
+}
+
+#[test]
+fn never_lists_killed_node_as_one_to_which_partners_cannot_connect() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, _| {
+        let admin = cluster.connect_admin();
+        admin.fetch_status().await.unwrap();
+        // Without a leader, the node stays up in the map while its partners fail to connect.
+        cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+        cluster.kill_process("node-2");
+        sleep(TIMEOUT / 3).await;
+        let assert_down = async || {
+            let status = admin.fetch_status().await.unwrap();
+            assert_eq!(status.nodes[2].state, NodeState::Down);
+            assert!(!status.nodes[2].is_unreachable, "reasons={:?}", status.reasons);
+        };
+        assert_down().await;
+
+        cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+
+        for _ in 0..20 {
+            sleep(Duration::from_millis(500)).await;
+            assert_down().await;
+        }
+    });
+}
+
+#[test]
+fn names_slow_leader_but_reports_no_leader_without_majority() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, _| {
+        let admin = cluster.connect_admin();
+        let status = admin.fetch_status().await.unwrap();
+        let leader_name = &status.controllers.iter().find(|it| it.is_leader).unwrap().name;
+        cluster.network().add_rule(RuleAction::Hold, Message::is_reply::<GetStatus>);
+
+        let reasons = admin.fetch_status().await.unwrap().reasons.join("; ");
+        assert!(reasons.contains(&format!("leader {leader_name:?} did not reply")), "{reasons}");
+        assert!(!reasons.contains("no leader"), "{reasons}");
+
+        let names = cluster.list_controller_names();
+        names.iter().filter(|&name| name != leader_name).for_each(|it| cluster.kill_process(it));
+        let reasons = admin.fetch_status().await.unwrap().reasons.join("; ");
+        assert!(reasons.contains("no leader"), "{reasons}");
     });
 }

@@ -3,7 +3,7 @@
 use qblock_encoding::schema::Schema;
 use qblock_protocol::message::{
     authority, block, change, control, inspect, lag, link, pending_limit, position, relay, repair,
-    rows, session, upgrade,
+    rows, session, traffic, upgrade,
 };
 use qblock_protocol::{Method, Role};
 use serde::Serialize;
@@ -80,5 +80,6 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     position: StorePositions, ReportPosition, ConfirmStart, FetchPosition, StoreOnWitnesses;
     relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;
     link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus, ListConnectedGateways;
+    traffic: ReportCompletedRequests, ListRequestRates, ListRepairedBytes;
     authority: RequestCertificate;
 };

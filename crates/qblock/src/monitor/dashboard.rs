@@ -20,7 +20,9 @@ pub(super) fn render_dashboard_data(samples: &Samples) -> String {
     status.nodes.iter_mut().for_each(|node| node.counters.clear());
     let usage = samples.usage.as_ref().filter(|_| Instant::now() < samples.usage_expiry_time);
     let mut volumes: Vec<_> = samples.iter_volumes().filter(|_| usage.is_some()).collect();
-    let sum_requests = |volume: &UsageSummary| volume.reads_per_second + volume.writes_per_second;
+    let sum_requests = |volume: &UsageSummary| {
+        volume.reads_per_second.unwrap_or(0.0) + volume.writes_per_second.unwrap_or(0.0)
+    };
     let sum_bytes = |volume: &UsageSummary| volume.exclusive_bytes + volume.snapshot_bytes;
     volumes.sort_by(|first, second| {
         (second.growth_bytes_per_second.total_cmp(&first.growth_bytes_per_second))

@@ -15,6 +15,7 @@ use std::time::Duration;
 use qblock_client::admin::{Admin, AdminError, Status, UsageReport, UsageSummary};
 use qblock_protocol::Settings;
 use qblock_protocol::message::control::{GatewayReport, ProcessStatus};
+use qblock_protocol::message::traffic::MAX_RATE_WINDOW;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -97,7 +98,7 @@ impl Monitor {
             let node_count = self.admin.cluster().state().iter_nodes().count() as u32;
             let interval = STATUS_INTERVAL.max(USAGE_INTERVAL_PER_NODE * node_count);
             let start_time = Instant::now();
-            let report = self.admin.measure_usage(None, interval).await;
+            let report = self.admin.measure_usage(None, interval, MAX_RATE_WINDOW).await;
             let mut samples = self.samples.borrow_mut();
             samples.usage = report.ok().map(|report| samples.growth.average_report(report));
             samples.usage_expiry_time =

@@ -173,6 +173,35 @@ fn reports_throughput_latency_and_queueing_of_limited_volume() {
 }
 
 #[test]
+fn counts_only_completed_reads_and_reports_none_for_killed_gateway() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let volume = cluster.create_volume("disk", "64MiB");
+    volume.write_all(0, &generate_data(1, 16 * MIB));
+    let measure_read_rate = |options: &str| {
+        let mut report = cluster.run_json(&format!("volume usage disk {options}"));
+        report["volumes"][0]["read_bytes_per_second"].take()
+    };
+    wait_until(|| measure_read_rate(""), |rate| *rate == 0.0);
+    cluster.kill_process("node-1");
+    cluster.kill_process("node-2");
+
+    thread::scope(|scope| {
+        // The remaining node returns its copies to each attempt of this read.
+        let read = scope.spawn(move || volume.read(0, 16 * MIB));
+        assert_eq!(measure_read_rate("--interval 3s"), 0.0);
+        cluster.start_process("node-1");
+        read.join().unwrap().unwrap();
+    });
+
+    wait_until(|| measure_read_rate(""), |rate| rate.as_f64() > Some(0.0));
+    cluster.run("volume create attached --size 1MiB");
+    cluster.run("volume attach attached --gateway gateway-0");
+    cluster.kill_process("gateway-0");
+    let measure_usage = || cluster.run_json("volume usage attached")["volumes"][0].take();
+    wait_until(measure_usage, |usage| usage["reads_per_second"].is_null());
+}
+
+#[test]
 fn reports_full_after_large_write_is_refused_and_ok_after_discard() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
     let (volume, data) = (cluster.create_volume("disk", "64MiB"), generate_data(1, 32 * MIB));

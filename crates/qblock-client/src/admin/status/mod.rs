@@ -4,14 +4,14 @@ mod filesystems;
 mod labels;
 mod reachability;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
-    ControllerInfo, GatewayReport, GetRateWindow, GetStatus, Hold, NodeReport, PoolStatus,
-    ProcessStatus, SpaceRates, SpaceReport,
+    ControllerInfo, GatewayReport, GetRateWindow, GetStatus, Hold, ListControllers, NodeReport,
+    PoolStatus, ProcessStatus, SpaceRates, SpaceReport,
 };
 use qblock_protocol::message::inspect::{GetNodeReport, ProbeNode};
 use qblock_protocol::message::link::{GetLinkStatus, LinkStatus, PROBE_BYTES};
@@ -29,6 +29,10 @@ use super::{Admin, AdminError, Availability, Capacity, Forecast, Health};
 
 /// Time in which a node must answer if the leader has no report from it.
 const MISSING_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time in which a controller must name its leader.
+const LEADER_NAME_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that has been silent for longer has missed several heartbeats.
+const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
@@ -82,7 +86,7 @@ pub struct Status {
     pub links: LinkStatus,
     /// Why the controllers did not answer.
     pub controller_error: Option<String>,
-    /// Whether `controller_error` is the refusal of a running leader.
+    /// Whether `controller_error` is the refusal or timeout of a running leader.
     pub is_leader_refusing: bool,
     /// Whether this process has cached a state that the leader has abandoned, as after a restore.
     #[serde(skip)]
@@ -90,6 +94,9 @@ pub struct Status {
     pub placement_wait_reason: Option<String>,
     #[serde(skip)]
     node_indexes: BTreeMap<NodeId, usize>,
+    /// The nodes whose latest heartbeat is older than `MAX_HEARTBEAT_AGE`.
+    #[serde(skip)]
+    overdue_node_ids: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -202,8 +209,19 @@ impl Admin {
         match self.fetch_leader_status().await {
             Err(error @ AdminError::PermissionDenied(_)) => Err(error),
             Err(error) if self.fetch_state_without_leader().await => {
-                let controller_error = Some(error.to_string());
-                let is_leader_refusing = matches!(error, AdminError::Refused(_));
+                let (controller_error, is_leader_refusing) = match error {
+                    AdminError::Refused(_) => (Some(error.to_string()), true),
+                    _ => match self.find_leader_name().await {
+                        Some(name) => (
+                            Some(format!(
+                                "the leader {name:?} did not reply in time; check its load, its \
+                                 disk and the link to it"
+                            )),
+                            true,
+                        ),
+                        None => (Some(error.to_string()), false),
+                    },
+                };
                 Ok(self
                     .poll_nodes(Status {
                         controller_error,
@@ -214,6 +232,20 @@ impl Admin {
             }
             result => result,
         }
+    }
+
+    /// Returns the controller that a majority of the voters follows.
+    async fn find_leader_name(&self) -> Option<String> {
+        let calls = self.cluster.connect_controllers().into_iter().map(async |connection| {
+            let call = timeout(LEADER_NAME_TIMEOUT, connection.call(&ListControllers));
+            let controllers = call.await.ok()?.ok()?.controllers;
+            let voter_count = controllers.iter().filter(|it| it.is_voter).count();
+            Some((controllers.into_iter().find(|it| it.is_leader)?.name, voter_count))
+        });
+        let replies = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+        let count_followers = |name| replies.iter().filter(|(other, _)| other == name).count();
+        let reply = replies.iter().find(|(name, count)| 2 * count_followers(name) > *count);
+        reply.map(|(name, _)| name.clone())
     }
 
     /// Asks every node directly, so it also notices a node that stopped an instant ago.
@@ -271,6 +303,10 @@ impl Admin {
             rates: reply.rates,
             failed_racks: reply.failed_racks,
             placement_wait_reason: reply.placement_wait_reason,
+            overdue_node_ids: (reply.nodes.iter())
+                .filter(|node| Duration::from_millis(node.silent_milliseconds) > MAX_HEARTBEAT_AGE)
+                .map(|node| node.node_id)
+                .collect(),
             ..Status::default()
         };
         let reports = reply.nodes.into_iter().map(async |node| {
@@ -333,14 +369,12 @@ impl Status {
             .map(|node| {
                 let memberships = memberships.get(&node.node_id).copied().unwrap_or_default();
                 let is_unreachable = unreachable_ids.contains(&node.node_id);
-                summarize_node(
-                    state,
-                    node,
-                    memberships,
-                    reports.remove(&node.node_id),
-                    source,
-                    is_unreachable,
-                )
+                let report = reports.remove(&node.node_id);
+                // Without a sign that the node runs, the failed connections only show that it is down.
+                let is_heard = report.is_some() && !self.overdue_node_ids.contains(&node.node_id);
+                let summary =
+                    summarize_node(state, node, memberships, report, source, is_unreachable);
+                NodeSummary { is_unreachable: is_unreachable && is_heard, ..summary }
             })
             .filter(|node| node.state != NodeState::Removed || node.group_count > 0)
             .collect();

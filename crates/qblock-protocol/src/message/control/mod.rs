@@ -54,7 +54,7 @@ use crate::{Revision, SignedUpdate, StateUpdate, define_methods};
 
 define_methods! {
     100: FetchLatestState => ControlReply<SignedUpdate>, [Admin, Node, Gateway, Monitor];
-    101: ListControllers => ControllerList, [Admin, Controller, Node, Gateway];
+    101: ListControllers => ControllerList, [Admin, Controller, Node, Gateway, Monitor];
     102: GetStatus => ControlReply<ClusterStatus>, [Admin, Controller, Gateway, Monitor];
     103: Administer => ControlReply<AdminReply>, [Admin, Gateway];
     104: ReportProcess => ControlReply<ControllerList>, [Admin, Controller, Node, Gateway, Monitor];

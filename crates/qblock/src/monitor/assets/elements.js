@@ -40,6 +40,7 @@ export function updateChildren(element, children) {
 }
 
 export function formatNumber(value) {
+  if (value === null) return "unknown";
   return value.toLocaleString("en-US", { maximumFractionDigits: Math.abs(value) < 100 ? 1 : 0 });
 }
 
@@ -51,6 +52,7 @@ export function formatBytes(sizeBytes) {
 }
 
 export function formatByteRate(bytesPerSecond) {
+  if (bytesPerSecond === null) return "unknown";
   return `${formatBytes(bytesPerSecond)}/s`;
 }
 

@@ -224,18 +224,16 @@ impl Metrics {
             volume.snapshot_bytes as f64,
         );
         add_gauge("volume_growth_bytes_per_second", "Net growth", volume.growth_bytes_per_second);
-        add_gauge("volume_reads_per_second", "Reads that reach nodes", volume.reads_per_second);
-        add_gauge("volume_writes_per_second", "Writes that reach nodes", volume.writes_per_second);
-        add_gauge(
-            "volume_read_bytes_per_second",
-            "Bytes read from nodes",
-            volume.read_bytes_per_second,
-        );
-        add_gauge(
-            "volume_written_bytes_per_second",
-            "Bytes written",
-            volume.written_bytes_per_second,
-        );
+        for (name, help, rate) in [
+            ("volume_reads_per_second", "Completed reads", volume.reads_per_second),
+            ("volume_writes_per_second", "Completed writes and discards", volume.writes_per_second),
+            ("volume_read_bytes_per_second", "Bytes read", volume.read_bytes_per_second),
+            ("volume_written_bytes_per_second", "Bytes written", volume.written_bytes_per_second),
+        ] {
+            if let Some(rate) = rate {
+                add_gauge(name, help, rate);
+            }
+        }
     }
 
     fn add_counters(&mut self, subsystem: &str, labels: &Labels, counters: &BTreeMap<String, u64>) {
