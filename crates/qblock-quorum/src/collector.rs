@@ -314,7 +314,7 @@ impl<T> Votes<T> {
                 biased;
                 Some(vote) = receive_third() => third = Some(vote),
                 result = cluster.certify_votes(&voters, policy) => {
-                    let result = result.map_err(|source| QuorumError::Uncertified { group_id, source });
+                    let result = result.map_err(|source| cluster.create_uncertified_error(group_id, source));
                     return Ok((granted, result?));
                 }
             }
@@ -331,9 +331,8 @@ impl<T> Votes<T> {
     ) -> Result<Certificate, QuorumError> {
         let voters = Vec::from_iter(members.map(|member| self.get_position(member)));
         let result = self.inbox.cluster.certify_votes(&voters, policy).await;
-        result.map_err(|source| QuorumError::Uncertified {
-            group_id: self.inbox.header.group_id,
-            source,
+        result.map_err(|source| {
+            self.inbox.cluster.create_uncertified_error(self.inbox.header.group_id, source)
         })
     }
 }

@@ -6,6 +6,8 @@ use qblock_protocol::message::block::{BlockError, VoteError};
 use qblock_protocol::{BlockKey, GroupId, NodeId, VolumeId};
 use qblock_rpc::{Refusal, RpcError};
 
+use crate::Cluster;
+
 /// Failure of one call to one node.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum CallError {
@@ -32,16 +34,14 @@ pub struct ControllersUnavailable {
 }
 
 /// The reason why `holder_id` has not stored the log position of `voter_id` (R20).
+/// [`QuorumError::Uncertified`] names both nodes.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum CertificateError {
-    #[error("node_id={holder_id} did not store the position of node_id={voter_id}: {source}")]
+    #[error("{source}")]
     Failed { voter_id: NodeId, holder_id: NodeId, source: CallError },
-    #[error(
-        "node_id={holder_id} refused the position of node_id={voter_id}, whose latest start it has \
-         not compared or whose vote precedes that start"
-    )]
+    #[error("it has not compared the voter's latest start, or the vote precedes that start")]
     Refused { voter_id: NodeId, holder_id: NodeId },
-    #[error("node_id={voter_id} may have restarted since the write's ballot was first sent")]
+    #[error("the voter may have restarted since the write's ballot was first sent")]
     LaterBoot { voter_id: NodeId },
 }
 
@@ -54,15 +54,38 @@ impl CertificateError {
     }
 }
 
+impl Cluster {
+    pub fn create_uncertified_error(
+        &self,
+        group_id: GroupId,
+        source: CertificateError,
+    ) -> QuorumError {
+        let (CertificateError::Failed { voter_id, .. }
+        | CertificateError::Refused { voter_id, .. }
+        | CertificateError::LaterBoot { voter_id }) = source;
+        let node_names = Box::new([source.holder_id(), voter_id].map(|node_id| {
+            let name = self.state().get_node(node_id).map(|node| node.name.clone());
+            name.unwrap_or_else(|| format!("node_id={node_id}"))
+        }));
+        QuorumError::Uncertified { group_id, node_names, source }
+    }
+}
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum QuorumError {
     #[error("no majority of group_id={group_id} replied: {source}")]
     NoQuorum { group_id: GroupId, source: CallError },
     #[error(
-        "only two members of group_id={group_id} voted, and {source}; start the third member, that \
-         node or a majority of the controllers"
+        "only two members of group_id={group_id} voted, and node {:?} has not stored the position of \
+         the voter {:?}: {source}; start the third member, that node or a majority of the controllers",
+        node_names[0], node_names[1]
     )]
-    Uncertified { group_id: GroupId, source: CertificateError },
+    Uncertified {
+        group_id: GroupId,
+        /// The holder and the voter.
+        node_names: Box<[String; 2]>,
+        source: CertificateError,
+    },
     /// Every node refuses this process's role, so a repetition cannot succeed.
     #[error("{0}; use the credentials of an administrator or a gateway")]
     Denied(Refusal),

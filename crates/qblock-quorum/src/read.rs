@@ -436,7 +436,7 @@ impl ReadRound<'_> {
         cluster.certify_votes(&voters, context.witness_policy).await.map(drop).map_err(|source| {
             // A node whose disk hangs still answers reads, so the next attempt must avoid it.
             cluster.mark_node_slow(source.holder_id());
-            QuorumError::Uncertified { group_id: context.group_id, source }
+            cluster.create_uncertified_error(context.group_id, source)
         })
     }
 

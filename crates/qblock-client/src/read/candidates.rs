@@ -233,7 +233,7 @@ impl Listing<'_> {
         let mut result = Ok(());
         for (group_id, source) in join_all(attempts).await.into_iter().flatten() {
             self.remaining_group_ids.insert(group_id);
-            result = Err(QuorumError::Uncertified { group_id, source });
+            result = Err(cluster.create_uncertified_error(group_id, source));
         }
         result
     }

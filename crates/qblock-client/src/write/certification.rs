@@ -127,7 +127,8 @@ impl Round {
             return None;
         }
         if let Status::Failed(source) = &self.certification.status {
-            return Some((QuorumError::Uncertified { group_id, source: (**source).clone() }, true));
+            let error = self.context.cluster.create_uncertified_error(group_id, (**source).clone());
+            return Some((error, true));
         }
         self.voters.iter().find_map(|voter| match &voter.status {
             VoterStatus::Failed(source) => {

@@ -171,6 +171,25 @@ async fn assert_pending(operation: Pin<&mut impl Future>) {
 }
 
 #[test]
+fn names_nodes_in_error_of_write_without_certificate() {
+    run_fixture(async |fixture| {
+        fixture.stop_third_member();
+        fixture
+            .cluster
+            .list_controller_names()
+            .iter()
+            .for_each(|it| fixture.cluster.kill_process(it));
+        fixture.add_rule::<StorePositions>(RuleAction::Drop);
+
+        let error = fixture.volume.write(0, generate_data(2, BLOCK)).await.unwrap_err().to_string();
+
+        let names_voter = |name| error.contains(&format!("the position of the voter {name:?}"));
+        assert!(fixture.voters.iter().any(names_voter), "error={error}");
+        assert!(!error.contains("node_id"), "error={error}");
+    });
+}
+
+#[test]
 fn acknowledges_healthy_write_after_one_round_trip_to_members() {
     run_fixture(async |Fixture { cluster, volume, .. }| {
         cluster.network().set_conditions(NetworkConditions {
