@@ -141,7 +141,7 @@ fn reports_no_growth_during_repair_of_volume_that_is_only_overwritten() {
         let admin = cluster.connect_admin();
         write_data(&volume, 0, BLOCK, 1).await;
         cluster.kill_process("node-2");
-        write_data(&volume, BLOCK as u64, 200 * BLOCK, 1).await;
+        write_data(&volume, BLOCK, 200 * BLOCK, 1).await;
         sleep(TIMEOUT / 6).await;
         cluster.start_process("node-2");
         let count_slots =
