@@ -15,6 +15,7 @@ use qblock_protocol::message::session::{
 };
 use qblock_protocol::{NodeId, NodeMode, QUORUM_SIZE, StripeIndex, VolumeId};
 use qblock_quorum::Cluster;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::context::ClientContext;
@@ -24,7 +25,7 @@ pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 const SILENT_MEMBER_TIMEOUT: Duration = Duration::from_millis(500);
 const UNLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Announcer {
     sequence: Cell<u64>,
     /// The nodes that may have an announcement, each with the sequence of the latest.

@@ -59,6 +59,9 @@ impl Attachment {
 pub(crate) struct AttachmentState {
     /// The latest attachment for which no `Detach` was sent. It may have been fenced since.
     latest: RefCell<Option<Rc<Attachment>>>,
+    /// The epoch that the session held when it was saved, until its end is known. No write may use it,
+    /// because a repeated sequence would give two contents one version.
+    saved_epoch: Cell<Option<AttachEpoch>>,
     /// Shared by each write from before it attaches until it ends, and exclusive while the
     /// attachment is ended. The lock is fair, so a hand-over waits for earlier writes only.
     drain_lock: RwLock<()>,
@@ -199,13 +202,17 @@ impl VolumeState {
     /// The writers of a multi-attach volume displace no claim. But the requests that have waited through
     /// a fence of their own client must not follow another writer's.
     pub fn observe_takeover(&self, entry: &VolumeEntry) {
-        let is_taken_over = |latest: &mut Rc<Attachment>| {
+        let is_taken_over = |attach_epoch| {
             guard!("W3.multi-attach-fence-fails-waiting-writes")
                 && entry.is_multi_attach
-                && entry.writer_epoch > latest.epoch
+                && entry.writer_epoch > attach_epoch
                 && entry.holder.as_ref() != Some(&self.context.holder)
         };
-        if self.attachment.latest.borrow_mut().take_if(is_taken_over).is_some() {
+        let AttachmentState { latest, saved_epoch, .. } = &self.attachment;
+        if latest.borrow_mut().take_if(|latest| is_taken_over(latest.epoch)).is_some()
+            || saved_epoch.get().is_some_and(is_taken_over)
+        {
+            saved_epoch.take();
             self.attachment.takeover_count.update(|count| count + 1);
         }
     }
@@ -345,6 +352,7 @@ impl VolumeState {
         {
             tracing::debug!(volume = self.name, attach_epoch = %entry.attach_epoch, "attached");
             self.context.counters.borrow_mut().attach_count += 1;
+            self.attachment.saved_epoch.take();
             self.attachment.latest.replace(Some(Rc::new(Attachment {
                 epoch: entry.attach_epoch,
                 layer_id: entry.head_layer_id,
@@ -388,6 +396,26 @@ impl VolumeState {
         if mode != DetachMode::RenewIfOpen || !self.is_open() {
             return self.send_detach(attach_epoch).await;
         }
+        self.send_renewal(attach_epoch).await
+    }
+
+    /// Replaces the epoch that a restored session holds. Unlike `AttachWriter`, a renewal changes no claim
+    /// and no transfer. Writes wait from the first poll on. After a failure, the first one attaches.
+    pub async fn renew_saved_attachment(&self, is_attached: bool) -> Result<(), VolumeError> {
+        let Some(attach_epoch) = self.get_held_epoch() else { return Ok(()) };
+        if !guard!("R3.reload-takes-new-epoch") {
+            self.install_attachment(attach_epoch, AttachEpoch::ZERO);
+            return Ok(());
+        }
+        self.attachment.saved_epoch.set(is_attached.then_some(attach_epoch));
+        let _guard = self.attachment.drain_lock.write().await;
+        match self.is_open() {
+            true => self.send_renewal(attach_epoch).await,
+            false => self.send_detach(attach_epoch).await,
+        }
+    }
+
+    async fn send_renewal(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {
         let request = RenewAttachment { detach: self.create_detach(attach_epoch) };
         let reply = self.context.cluster.call_controller(&request).await??;
         self.context.cluster.merge_signed_state(reply.update);
@@ -436,6 +464,8 @@ impl VolumeState {
         let cluster = &self.context.cluster;
         cluster
             .merge_signed_state(cluster.call_controller(&self.create_detach(attach_epoch)).await??);
+        self.observe_catalog();
+        self.attachment.saved_epoch.take();
         Ok(())
     }
 

@@ -18,7 +18,7 @@ use crate::{ClaimStore, ClientConfig, ClientCounters, StoredClaim};
 /// [`Volume`](crate::Volume).
 #[derive(Clone)]
 pub struct Client {
-    session: Rc<Session>,
+    pub(crate) session: Rc<Session>,
     _session_guard: Rc<SessionGuard>,
 }
 
@@ -35,7 +35,13 @@ impl Client {
     ///
     /// Credits are counted per connection, so no other client may ever use `cluster`.
     pub fn new(cluster: Rc<Cluster>, config: ClientConfig) -> Self {
-        let session = Session::new(ClientContext::new(cluster, config));
+        Self::from_session(Session::new(
+            ClientContext::new(cluster, config, None),
+            Default::default(),
+        ))
+    }
+
+    pub(crate) fn from_session(session: Rc<Session>) -> Self {
         spawn_local(Rc::clone(&session).run());
         Self { _session_guard: Rc::new(SessionGuard(Rc::clone(&session))), session }
     }

@@ -34,8 +34,10 @@ pub(crate) struct ClientContext {
 }
 
 impl ClientContext {
-    pub fn new(cluster: Rc<Cluster>, config: ClientConfig) -> Rc<Self> {
-        let session_id = cluster.generate_random();
+    /// `session_id` is that of a saved session. The nodes' credits end with their connections.
+    pub fn new(cluster: Rc<Cluster>, config: ClientConfig, session_id: Option<u64>) -> Rc<Self> {
+        let random_id = cluster.generate_random();
+        let session_id = session_id.unwrap_or(random_id);
         Rc::new(Self {
             holder: Holder { name: config.name.clone(), session_id },
             leader_contact: LeaderContact::new(),
@@ -44,7 +46,7 @@ impl ClientContext {
             fence_pushes: FencePushes::default(),
             write_runner: WriteRunner::new(),
             listing_limit: ListingLimit::default(),
-            spaces: NodeSpaces::new(Rc::clone(&cluster), &config, session_id),
+            spaces: NodeSpaces::new(Rc::clone(&cluster), &config, random_id),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
             read_cache: RefCell::new(ReadCache::new(&config)),
             counters: RefCell::default(),

@@ -3,10 +3,11 @@
 use std::fmt;
 
 use qblock_protocol::AttachmentId;
+use serde::{Deserialize, Serialize};
 
 use crate::VolumeError;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ExportName {
     pub volume_name: String,
     pub snapshot_name: Option<String>,

@@ -33,7 +33,7 @@ impl Identity {
 
 /// One NBD connection, or one handle of a Rust client. It ends with its last request.
 pub(crate) struct HandleState {
-    context: Rc<ClientContext>,
+    pub context: Rc<ClientContext>,
     pub volume_id: VolumeId,
     /// Only a read-only client replaces it, once the controllers have ended its claim.
     pub identity: RefCell<Identity>,
@@ -42,7 +42,7 @@ pub(crate) struct HandleState {
     /// Orders the opens and ends of one client's handles.
     pub open_sequence: u64,
     /// Set once nobody waits for the results of the handle's requests any more.
-    end_sequence: Cell<Option<u64>>,
+    pub end_sequence: Cell<Option<u64>>,
     /// Whether the user can outlive the handle (W2).
     pub is_lost: Cell<bool>,
     /// The entry's revision in the first reply of the leader that followed the open.

@@ -31,20 +31,20 @@ pub(crate) struct Session {
     /// The leader's latest check of the claims, and the latest since which they were all reported (W9).
     received_check_id: Cell<u64>,
     confirmed_check_id: Cell<u64>,
-    announcer: Announcer,
+    pub announcer: Announcer,
     /// Notified when the last handle of the client is dropped.
     pub ended: Notify,
 }
 
 impl Session {
-    pub fn new(context: Rc<ClientContext>) -> Rc<Self> {
+    pub fn new(context: Rc<ClientContext>, announcer: Announcer) -> Rc<Self> {
         Rc::new(Self {
             context,
             volumes: RefCell::default(),
             running_request_ids: RefCell::default(),
             received_check_id: Cell::new(0),
             confirmed_check_id: Cell::new(0),
-            announcer: Announcer::default(),
+            announcer,
             ended: Notify::new(),
         })
     }

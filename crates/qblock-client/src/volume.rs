@@ -1,5 +1,7 @@
 //! The handle through which a volume or snapshot is read and written.
 
+mod saved_volume;
+
 use std::cell::Cell;
 use std::fmt;
 use std::ops::Range;
@@ -11,6 +13,7 @@ use qblock_protocol::{ExportTarget, Revision, VolumeEntry, VolumeId, compute_dev
 use qblock_quorum::{QuorumError, ReadTarget};
 use tokio::time::Instant;
 
+pub use self::saved_volume::SavedVolume;
 use crate::admission::RequestCost;
 use crate::attachment::DetachMode;
 use crate::claim::Validity;
@@ -75,14 +78,26 @@ impl Volume {
         target: ExportTarget,
     ) -> Self {
         let target = convert_target(target);
+        let size_bytes = find_size(entry, target).expect("the entry has the target");
+        Self::from_parts(client, state, handle, target, size_bytes, entry.revert_revision)
+    }
+
+    fn from_parts(
+        client: Client,
+        state: Rc<VolumeState>,
+        handle: Rc<HandleState>,
+        target: ReadTarget,
+        initial_size_bytes: u64,
+        initial_revert_revision: Revision,
+    ) -> Self {
         state.open_count.update(|count| count + usize::from(target == ReadTarget::Head));
         state.attachment.open_ids.borrow_mut().extend(handle.get_attachment_id());
         Self {
             client,
             state,
             target,
-            initial_size_bytes: find_size(entry, target).expect("the entry has the target"),
-            initial_revert_revision: entry.revert_revision,
+            initial_size_bytes,
+            initial_revert_revision,
             handle,
             is_parent_expected: Cell::new(true),
             last_change_list: Cell::new(None),

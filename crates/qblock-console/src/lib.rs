@@ -6,4 +6,4 @@ mod termination;
 pub mod units;
 
 pub use options::GlobalOptions;
-pub use termination::listen_for_termination;
+pub use termination::{listen_for_signals, listen_for_termination};

@@ -34,13 +34,19 @@ impl AssignmentTable {
     }
 
     pub fn assign_volume(&self, volume_name: &str) -> Assignment {
+        self.assign_volume_to(volume_name, None)
+    }
+
+    /// An unassigned volume gets the worker with `selected_index`, if there is one.
+    pub fn assign_volume_to(&self, volume_name: &str, selected_index: Option<usize>) -> Assignment {
         let Assignments { volumes, volume_counts } = &mut *self.lock();
         let entry = volumes.entry(volume_name.to_owned()).or_insert_with(|| {
             // Breaking ties by name usually returns a reopened volume to the worker that has its
             // cached blocks.
             let first_index = xxh3_64(volume_name.as_bytes()) as usize % volume_counts.len();
-            let worker_index = ((first_index..volume_counts.len()).chain(0..first_index))
-                .min_by_key(|&index| volume_counts[index])
+            let indexes = (first_index..volume_counts.len()).chain(0..first_index);
+            let worker_index = selected_index
+                .or_else(|| indexes.min_by_key(|&index| volume_counts[index]))
                 .expect("worker_count is positive");
             volume_counts[worker_index] += 1;
             VolumeEntry { worker_index, reference_count: 0 }

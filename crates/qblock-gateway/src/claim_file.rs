@@ -115,11 +115,36 @@ impl ClaimFile {
         for claim in list.claims {
             claims_by_worker[assign_worker(&claim)].push(claim);
         }
+        let failure_count = file.is_err().into();
+        Self::spawn_writer(async move { (file, list.sequence) }, claims_by_worker, failure_count)
+    }
+
+    /// Continues after a reload with the workers' own lists, so that no request waits for `open_file`.
+    pub fn resume(
+        open_file: impl Future<Output = (io::Result<Rc<dyn File>>, ClaimList)> + 'static,
+        claims_by_worker: Vec<Vec<StoredClaim>>,
+    ) -> Self {
+        let open_file = open_file.map(|(file, list)| (file, list.sequence));
+        let claim_file = Self::spawn_writer(open_file, claims_by_worker, 0);
+        // The previous executable can have left a write unfinished.
+        let _ = claim_file.write_requests.send(oneshot::channel().0);
+        claim_file
+    }
+
+    /// `open_file` returns the file and the sequence of its current slot.
+    fn spawn_writer(
+        open_file: impl Future<Output = (io::Result<Rc<dyn File>>, u64)> + 'static,
+        claims_by_worker: Vec<Vec<StoredClaim>>,
+        failure_count: u64,
+    ) -> Self {
         let (write_requests, receiver) = mpsc::unbounded_channel();
         let claims_by_worker = Arc::new(Mutex::new(claims_by_worker));
-        let failure_count = Arc::new(AtomicU64::new(file.is_err().into()));
+        let failure_count = Arc::new(AtomicU64::new(failure_count));
         let (claims, failures) = (Arc::clone(&claims_by_worker), Arc::clone(&failure_count));
-        spawn_local(write_slots(file, list.sequence, claims, failures, receiver));
+        spawn_local(
+            open_file
+                .then(|(file, sequence)| write_slots(file, sequence, claims, failures, receiver)),
+        );
         Self { claims_by_worker, write_requests, failure_count }
     }
 

@@ -1,4 +1,4 @@
-//! Totals since the gateway started.
+//! Totals since the gateway started or was reloaded.
 
 use qblock_client::ClientCounters;
 use qblock_protocol::message::control::GatewayReport;
@@ -11,6 +11,7 @@ pub struct GatewayCounters {
     pub failed_negotiation_count: u64,
     /// Since the claim file was last opened or written.
     pub claim_file_failure_count: u64,
+    pub reload_count: u64,
     pub workers: Vec<WorkerCounters>,
 }
 
@@ -22,6 +23,7 @@ impl GatewayCounters {
             ("accepted_connections".into(), self.accepted_connection_count),
             ("failed_negotiations".into(), self.failed_negotiation_count),
             (GatewayReport::CLAIM_FILE_FAILURES.into(), self.claim_file_failure_count),
+            (GatewayReport::RELOADS.into(), self.reload_count),
         ]);
         for WorkerCounters { nbd, client } in &self.workers {
             report.open_connection_count += nbd.open_connection_count;

@@ -30,4 +30,14 @@ pub enum GatewayError {
     WorkerStart(#[source] Box<dyn Error + Send + Sync>),
     #[error("a gateway worker has stopped")]
     WorkerStopped,
+    #[error("{reason}")]
+    Inheritance { reason: String },
+}
+
+impl GatewayError {
+    pub(crate) fn from_inheritance(error: impl Error) -> Self {
+        Self::Inheritance {
+            reason: format!("cannot read the state of the reloading gateway: {error}"),
+        }
+    }
 }

@@ -16,14 +16,18 @@ use crate::GatewayError;
 const SOCKET_MODE: u32 = 0o660;
 const SOCKET_BACKLOG: u32 = 1024;
 
-pub async fn bind_listener(address: &Address, has_tls: bool) -> Result<Listener, GatewayError> {
+pub fn check_address(address: &Address, has_tls: bool) -> Result<(), GatewayError> {
+    match address {
+        Address::Tcp(tcp_address) if !has_tls && !tcp_address.ip().to_canonical().is_loopback() => {
+            Err(GatewayError::UnauthenticatedListener { address: address.clone() })
+        }
+        _ => Ok(()),
+    }
+}
+
+pub async fn bind_listener(address: &Address) -> Result<Listener, GatewayError> {
     let result = match address {
-        Address::Tcp(tcp_address) if has_tls || tcp_address.ip().to_canonical().is_loopback() => {
-            bind_tcp_listener(*tcp_address).map(Listener::Tcp)
-        }
-        Address::Tcp(_) => {
-            return Err(GatewayError::UnauthenticatedListener { address: address.clone() });
-        }
+        Address::Tcp(tcp_address) => bind_tcp_listener(*tcp_address).map(Listener::Tcp),
         Address::Unix(path) => bind_unix_listener(path).await.map(Listener::Unix),
     };
     result.map_err(|source| GatewayError::Listen { address: address.clone(), source })
@@ -64,17 +68,17 @@ mod tests {
 
     use qblock_nbd::Address;
 
-    use super::bind_listener;
+    use super::{bind_listener, check_address};
     use crate::GatewayError;
 
-    #[tokio::test]
-    async fn refuses_non_loopback_address_without_tls() {
+    #[test]
+    fn refuses_non_loopback_address_without_tls() {
         for address in ["0.0.0.0:0", "[::]:0", "[::ffff:0.0.0.0]:0"] {
-            let result = bind_listener(&Address::Tcp(address.parse().unwrap()), false).await;
+            let result = check_address(&Address::Tcp(address.parse().unwrap()), false);
             let is_refused = matches!(result, Err(GatewayError::UnauthenticatedListener { .. }));
             assert!(is_refused, "result={result:?}");
         }
-        bind_listener(&Address::Tcp("127.0.0.1:0".parse().unwrap()), false).await.unwrap();
+        check_address(&Address::Tcp("127.0.0.1:0".parse().unwrap()), false).unwrap();
     }
 
     #[tokio::test]
@@ -82,12 +86,12 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("nbd.sock");
         let address = Address::Unix(path.clone());
-        let listener = bind_listener(&address, false).await.unwrap();
+        let listener = bind_listener(&address).await.unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o660);
 
-        bind_listener(&address, false).await.expect_err("the socket is in use");
+        bind_listener(&address).await.expect_err("the socket is in use");
         drop(listener);
-        bind_listener(&address, false).await.unwrap();
+        bind_listener(&address).await.unwrap();
     }
 
     #[tokio::test]
@@ -96,7 +100,7 @@ mod tests {
         let path = directory.path().join("disk.raw");
         fs::write(&path, "content").unwrap();
 
-        bind_listener(&Address::Unix(path.clone()), false).await.expect_err("the path exists");
+        bind_listener(&Address::Unix(path.clone())).await.expect_err("the path exists");
 
         assert_eq!(fs::read_to_string(path).unwrap(), "content");
     }

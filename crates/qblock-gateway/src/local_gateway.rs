@@ -13,40 +13,64 @@ use tokio_util::sync::CancellationToken;
 use crate::assignment::AssignmentTable;
 use crate::catalog::WorkerPool;
 use crate::claim_file::{ClaimFile, open_claim_file};
-use crate::worker::WorkerHandle;
+use crate::worker::{Worker, WorkerHandle};
+use crate::{ReloadError, WorkerSnapshot};
 
 /// One worker in the current `LocalSet`. Dropping that set's tasks is a crash.
 pub struct LocalGateway<S> {
-    client: Client,
+    worker: Rc<Worker<S>>,
     pool: WorkerPool<S>,
     claim_file: ClaimFile,
     shutdown: CancellationToken,
 }
 
 impl<S: ByteStream> LocalGateway<S> {
-    /// `cluster` supplies the network and the seed. Fails if the claim file on `disk` cannot be read.
+    /// `cluster` supplies the network and the seed. `snapshot` is the result of [`Self::save_state`].
+    /// Fails if the claim file on `disk` cannot be read.
     pub async fn start(
         cluster: Rc<Cluster>,
         config: ClientConfig,
         disk: Rc<dyn Disk>,
+        snapshot: Option<WorkerSnapshot<S>>,
     ) -> io::Result<Self> {
         let (file, list) = open_claim_file(&*disk).await?;
-        let claim_file = ClaimFile::start(Ok(file), list, 1, |_| 0);
         let (assignments, shutdown) = (AssignmentTable::new(1), CancellationToken::new());
-        let client = Client::new(cluster, config);
-        let (worker, startup) =
-            WorkerHandle::new(0, Vec::new(), claim_file.clone(), shutdown.clone());
-        spawn_local(startup.start_worker(client.clone()));
+        let claim_file = match &snapshot {
+            Some(WorkerSnapshot { saved, .. }) => {
+                ClaimFile::resume(async { (Ok(file), list) }, vec![saved.list_stored_claims()])
+            }
+            None => ClaimFile::start(Ok(file), list, 1, |_| 0),
+        };
+        let own = snapshot.iter().flat_map(|it| it.saved.assign_volumes(&assignments, 0)).collect();
+        let (handle, startup) =
+            WorkerHandle::new(0, own, snapshot, claim_file.clone(), shutdown.clone());
+        let (worker, run_worker) = startup.start_worker(cluster, config);
+        spawn_local(run_worker);
         Ok(Self {
-            client,
-            pool: WorkerPool { workers: vec![worker], assignments },
+            worker,
+            pool: WorkerPool { workers: vec![handle], assignments },
             claim_file,
             shutdown,
         })
     }
 
     pub fn client(&self) -> &Client {
-        &self.client
+        &self.worker.client
+    }
+
+    /// Starts a reload. Unless the process ends, [`Self::resume_connections`] must follow.
+    pub async fn pause_connections(&self) -> Result<(), ReloadError> {
+        self.pool.check_leader().await?;
+        self.pool.pause_connections().await
+    }
+
+    /// After a success, the caller must end the process before any of its tasks runs.
+    pub fn save_state(&self) -> Result<WorkerSnapshot<S>, ReloadError> {
+        self.worker.save_state()
+    }
+
+    pub async fn resume_connections(&self) {
+        self.pool.resume_connections().await;
     }
 
     /// Returns after the handshake. The session continues in a task of the worker.

@@ -1,9 +1,10 @@
-//! The encoding of the list in a gateway's claim file.
+//! The encoding of the list in a gateway's claim file, and of the state that a reload passes on.
 
 use std::path::Path;
 
 use qblock_client::StoredClaim;
 use qblock_encoding::schema::Schema;
+use qblock_gateway::SavedGateway;
 
 #[test]
 fn stores_claims_as_in_golden_schema() {
@@ -11,4 +12,12 @@ fn stores_claims_as_in_golden_schema() {
     schema.add_stored_type::<Vec<StoredClaim>>("claims");
 
     schema.assert_golden_file(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/claims.schema"));
+}
+
+#[test]
+fn saves_reloading_gateway_as_in_golden_schema() {
+    let mut schema = Schema::default();
+    schema.add_stored_type::<SavedGateway>("gateway");
+
+    schema.assert_golden_file(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/reload.schema"));
 }

@@ -17,8 +17,11 @@ pub enum ListenerKind {
 }
 
 /// An accepted connection: a [`Socket`](crate::Socket), or a simulated stream.
-pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + 'static {
+pub trait ByteStream: AsyncRead + AsyncWrite + Sized + Unpin + 'static {
     fn get_kind(&self) -> ListenerKind;
+
+    /// Returns another handle for the calling thread. The connection stays open until both are dropped.
+    fn duplicate_stream(&self) -> io::Result<Self>;
 
     /// Prepares the stream for the calling thread. On return, `has_hangup` holds for each of that
     /// thread's streams that its client had closed before it opened this one.

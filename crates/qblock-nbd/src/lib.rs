@@ -16,7 +16,8 @@ pub use byte_stream::{ByteStream, ListenerKind};
 pub use client::{ClientError, NbdClient};
 pub use device::{BlockDevice, DirtyExtent, ErrorCode, Extent, RequestError, Segment};
 pub use server::{
-    ExportCatalog, ExportInfo, Session, TlsError, WriteTracker, load_tls_acceptor, negotiate,
+    ExportCatalog, ExportInfo, PauseControl, PausedSession, SavedSession, SavedTracker, Session,
+    TlsError, WriteTracker, load_tls_acceptor, negotiate,
 };
 pub use socket::{Address, Listener, Socket};
 pub use wire::MAX_PAYLOAD_BYTES;

@@ -83,9 +83,17 @@ impl ByteStream for Socket {
         }
     }
 
+    fn duplicate_stream(&self) -> io::Result<Self> {
+        let descriptor = get_descriptor(self).try_clone_to_owned()?;
+        Ok(match self {
+            Self::Left(_) => Self::Left(TcpStream::from_std(descriptor.into())?),
+            Self::Right(_) => Self::Right(UnixStream::from_std(descriptor.into())?),
+        })
+    }
+
     async fn register_with_thread(&mut self) -> io::Result<()> {
         // Duplicating the descriptor works in place, so it also works beneath a TLS stream.
-        *self = duplicate_socket(self)?;
+        *self = self.duplicate_stream()?;
         // Events are delivered in order, so after this socket's first event the reactor has also
         // seen the hangup of each connection that the client closed earlier.
         wait_until_ready(self, Interest::WRITABLE).await.map(drop)
@@ -99,7 +107,7 @@ impl ByteStream for Socket {
 
     /// Watches a duplicate of the descriptor, so that `self` stays available meanwhile.
     fn wait_for_hangup(&self) -> LocalBoxFuture<'static, io::Result<()>> {
-        let duplicate = duplicate_socket(self);
+        let duplicate = self.duplicate_stream();
         // No urgent data is registered for, so only a hangup satisfies this interest.
         async move { wait_until_ready(&duplicate?, Interest::PRIORITY).await.map(drop) }
             .boxed_local()
@@ -120,14 +128,6 @@ impl ByteStream for Socket {
             _ => Err(io::Error::last_os_error()),
         }
     }
-}
-
-fn duplicate_socket(socket: &Socket) -> io::Result<Socket> {
-    let descriptor = get_descriptor(socket).try_clone_to_owned()?;
-    Ok(match socket {
-        Either::Left(_) => Either::Left(TcpStream::from_std(descriptor.into())?),
-        Either::Right(_) => Either::Right(UnixStream::from_std(descriptor.into())?),
-    })
 }
 
 fn get_descriptor(socket: &Socket) -> BorrowedFd<'_> {

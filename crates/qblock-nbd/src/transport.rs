@@ -80,6 +80,12 @@ impl OutputQueue {
         }
     }
 
+    /// Returns the queued bytes, and copies no payload.
+    pub fn list_buffers(&mut self) -> Vec<Bytes> {
+        self.freeze_headers();
+        self.buffers.iter().cloned().collect()
+    }
+
     /// Writes until the queue is empty and `stream` is flushed.
     pub fn poll_flush(
         &mut self,

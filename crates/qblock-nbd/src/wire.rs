@@ -4,6 +4,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
 
 /// Largest read or write that is served.
 pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
@@ -101,7 +102,7 @@ pub mod chunk {
 /// `STATE_HOLE | STATE_ZERO` of the `base:allocation` context.
 pub const STATE_ZERO_HOLE: u32 = 0b11;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestHeader {
     pub flags: u16,
     pub command: u16,

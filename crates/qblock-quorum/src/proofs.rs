@@ -49,6 +49,12 @@ impl Proofs {
         release_update(update);
     }
 
+    /// Returns the distinct proofs, in no particular order.
+    pub fn list_updates(&self) -> Vec<SignedUpdate> {
+        let updates = FxHashMap::from_iter(self.updates.values().map(|it| (Rc::as_ptr(it), it)));
+        updates.into_values().map(|update| SignedUpdate::clone(update)).collect()
+    }
+
     pub fn needs_whole_state(&self) -> bool {
         self.kept_bytes > 2 * self.whole_bytes + MAX_EXCESS_BYTES
     }

@@ -6,6 +6,7 @@ mod config_file;
 mod data_directory;
 mod earlier_release;
 mod export_uri;
+mod gateway_signals;
 mod image;
 mod log_limit;
 mod monitor;

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use qblock_protocol::message::control::{AdminCommand, ControlError, GetStatus, VolumeCommand};
+use qblock_protocol::message::control::{
+    AdminCommand, ControlError, GatewayReport, GetStatus, VolumeCommand,
+};
 use qblock_protocol::{AttachmentId, ClaimState, Role, Transfer, VolumeEntry};
 use serde::Serialize;
 
@@ -33,7 +35,7 @@ pub struct GatewaySummary {
     pub version: Option<String>,
     /// The volumes on which it has an attachment or an active claim.
     pub open_volume_count: usize,
-    /// No gateway reloads its executable, so this is 0.
+    /// Since its process started. It is 0 while `version` is `None`.
     pub reload_count: u64,
 }
 
@@ -112,9 +114,9 @@ impl Admin {
         self.cluster.merge_state(status.update);
         let state = self.cluster.state();
         let table = &state.gateways().value;
-        let mut versions: BTreeMap<_, _> = (processes.into_iter())
+        let reports: BTreeMap<_, _> = (processes.into_iter())
             .filter(|process| process.role == Role::Gateway)
-            .map(|process| (process.name, process.report.version))
+            .map(|process| (process.name, process.report))
             .collect();
         let mut volume_counts = BTreeMap::<_, usize>::new();
         for volume in state.iter_volumes() {
@@ -122,7 +124,7 @@ impl Admin {
                 *volume_counts.entry(name).or_default() += 1;
             }
         }
-        let names = BTreeSet::from_iter(table.names.iter().chain(versions.keys()).cloned());
+        let names = BTreeSet::from_iter(table.names.iter().chain(reports.keys()).cloned());
         let summaries = names.into_iter().map(|name| GatewaySummary {
             state: if status.down_gateway_names.contains(&name) {
                 GatewayState::Down
@@ -131,9 +133,11 @@ impl Admin {
             } else {
                 GatewayState::Running
             },
-            version: versions.remove(&name),
+            version: reports.get(&name).map(|report| report.version.clone()),
             open_volume_count: volume_counts.get(&name).copied().unwrap_or(0),
-            reload_count: 0,
+            reload_count: (reports.get(&name).and_then(|report| report.gateway.as_ref()))
+                .and_then(|report| report.counters.get(GatewayReport::RELOADS).copied())
+                .unwrap_or(0),
             name,
         });
         Ok(summaries.collect())

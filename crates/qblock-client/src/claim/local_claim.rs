@@ -1,5 +1,7 @@
 //! One claim as its owner sees it: its handles, its lost clients and its record in the catalog.
 
+mod saved_claim;
+
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
@@ -8,14 +10,16 @@ use qblock_protocol::{
     AccessRefusal, Claim, ClaimId, ClaimState, ClientHistory, ClusterState, ExportTarget, Revision,
     VolumeEntry, guard,
 };
+use serde::{Deserialize, Serialize};
 
+pub(super) use self::saved_claim::SavedClaim;
 use super::store::ClaimRecord;
 use crate::handle::HandleState;
 
 /// Sequence of a loss that precedes every handle of this client.
 pub(super) const EARLIER_LOSS_SEQUENCE: u64 = 1;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Validity {
     /// The catalog decides on its writes. From any other value, it never returns to this one.
     Valid,

@@ -5,6 +5,7 @@
 
 mod local_claim;
 mod report;
+mod saved_claims;
 mod store;
 
 use std::cell::{Cell, RefCell};
@@ -21,6 +22,7 @@ use tokio::sync::Notify;
 use self::local_claim::EARLIER_LOSS_SEQUENCE;
 pub(crate) use self::local_claim::{LocalClaim, Validity};
 use self::report::ReportState;
+pub(crate) use self::saved_claims::{SavedClaims, SavedHandle};
 use self::store::StoreState;
 pub use self::store::{ClaimStore, StoredClaim};
 use crate::context::ClientContext;

@@ -16,7 +16,7 @@ use crate::shared_call::SharedCall;
 #[derive(Default)]
 pub(super) struct ReportState {
     call: SharedCall<bool>,
-    sequence: Cell<u64>,
+    pub sequence: Cell<u64>,
     /// The handles that were opened without the leader, and have no `open_revision` yet.
     undated_handles: RefCell<Vec<Weak<HandleState>>>,
 }

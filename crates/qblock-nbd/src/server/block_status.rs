@@ -1,5 +1,7 @@
 //! Metadata contexts, and the descriptors that `CMD_BLOCK_STATUS` returns for them.
 
+use serde::{Deserialize, Serialize};
+
 use crate::wire::{ALLOCATION_CONTEXT, RequestHeader, STATE_ZERO_HOLE, command_flag};
 use crate::{BlockDevice, RequestError};
 
@@ -7,7 +9,7 @@ use crate::{BlockDevice, RequestError};
 const DIRTY_BITMAP_PREFIX: &[u8] = b"qemu:dirty-bitmap:";
 const MAX_DESCRIPTOR_COUNT: usize = 1 << 20;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MetadataContext {
     Allocation,
     DirtyBitmap(String),

@@ -1,5 +1,7 @@
 //! Exports, and the properties that negotiation fixes for a connection.
 
+use serde::{Deserialize, Serialize};
+
 use super::block_status::MetadataContext;
 use crate::wire::export_flag;
 
@@ -22,7 +24,7 @@ pub trait ExportCatalog {
     ) -> impl Future<Output = Result<ExportInfo, String>>;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExportInfo {
     pub size_bytes: u64,
     pub is_read_only: bool,
@@ -37,7 +39,7 @@ pub struct ExportInfo {
 }
 
 /// Result of negotiation that the transmission phase depends on.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SessionParameters {
     pub export: ExportInfo,
     pub has_structured_replies: bool,

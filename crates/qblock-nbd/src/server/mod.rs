@@ -4,6 +4,7 @@ mod block_status;
 mod export;
 mod memory_limit;
 mod negotiation;
+mod pause;
 mod probe;
 mod reply;
 mod request;
@@ -15,6 +16,7 @@ mod written_ranges;
 
 pub use export::{ExportCatalog, ExportInfo};
 pub use negotiation::negotiate;
+pub use pause::{PauseControl, PausedSession, SavedSession};
 pub use session::Session;
 pub use tls::{TlsError, load_tls_acceptor};
-pub use write_tracker::WriteTracker;
+pub use write_tracker::{SavedTracker, WriteTracker};

@@ -25,7 +25,7 @@ pub struct ReplyQueue {
     pub output: OutputQueue,
     is_structured: bool,
     /// Bytes of the next reply's magic that are already in `output`, or sent.
-    early_magic_bytes: usize,
+    pub early_magic_bytes: usize,
 }
 
 impl ReplyQueue {

@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
 
 use super::export::SessionParameters;
 use crate::wire::{MAX_PAYLOAD_BYTES, RequestHeader, command, command_flag};
@@ -15,7 +16,7 @@ pub struct Request {
 }
 
 /// Splits a byte stream into requests. Payloads share the input buffer.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub enum RequestDecoder {
     #[default]
     Header,

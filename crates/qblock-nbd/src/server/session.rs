@@ -8,21 +8,23 @@ use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use futures::future::{Fuse, LocalBoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use qblock_guard::guard;
 use tokio::io::AsyncWriteExt;
 use tokio::task::coop::has_budget_remaining;
+use tokio::task::yield_now;
 
 use super::export::SessionParameters;
 use super::memory_limit::MemoryAccount;
+use super::pause::{PauseControl, PausedSession, SavedSession};
 use super::probe::Probe;
 use super::reply::{ReplyQueue, Response};
 use super::request::{Request, RequestDecoder, is_modification, validate_request};
 use super::tls::{Stream, get_socket};
-use super::write_tracker::{TrackedConnection, WriteRegistration, WriteTracker};
+use super::write_tracker::{ConnectionOrder, TrackedConnection, WriteRegistration, WriteTracker};
 use crate::transport::{OutputQueue, poll_input};
 use crate::wire::{RequestHeader, command};
 use crate::{BlockDevice, ByteStream, ErrorCode, ListenerKind, RequestError, Socket};
@@ -46,6 +48,9 @@ pub struct Session<S = Socket> {
     /// The first failure to send. The input is still read, because it can end with `CMD_DISC`.
     output_error: Option<io::Error>,
     memory: MemoryAccount,
+    /// Whether open input starts no request.
+    is_pausing: bool,
+    restored_order: Option<ConnectionOrder>,
 }
 
 enum InputState {
@@ -87,7 +92,28 @@ impl<S: ByteStream> Session<S> {
             decoder: RequestDecoder::default(),
             output_error: None,
             memory: MemoryAccount::new(),
+            is_pausing: false,
+            restored_order: None,
         }
+    }
+
+    /// Continues a paused session. It must be served with the saved tracker of its export.
+    pub fn restore(stream: S, saved: SavedSession) -> Self {
+        let SavedSession { parameters, input, decoder, output, early_magic_bytes, order } = saved;
+        let mut session = Self {
+            input: input.into(),
+            decoder,
+            restored_order: Some(order),
+            ..Self::new(Stream::Left(stream), parameters)
+        };
+        output.into_iter().for_each(|buffer| session.replies.output.push_payload(buffer));
+        session.replies.early_magic_bytes = early_magic_bytes;
+        session
+    }
+
+    /// Returns the size that the client was told.
+    pub fn get_export_bytes(&self) -> u64 {
+        self.parameters.export.size_bytes
     }
 
     /// Returns whether the client of an ended session can still be running, and return with a write
@@ -112,11 +138,10 @@ impl<S: ByteStream> Session<S> {
         &mut self,
         device: &D,
         write_tracker: &WriteTracker,
+        pause: &PauseControl<S, D::Stamp>,
         shutdown: impl Future<Output = ()>,
     ) -> io::Result<()> {
-        get_socket(&mut self.stream).register_with_thread().await?;
-        let is_checked = self.is_tcp() || self.parameters.is_replaceable();
-        let connection = &write_tracker.add_connection(is_checked);
+        let connection = &self.register_connection(write_tracker).await?;
 
         let parameters = &self.parameters.clone();
         let start_request = |request: Request, backlog_stamp: &Option<D::Stamp>| {
@@ -136,7 +161,7 @@ impl<S: ByteStream> Session<S> {
             in_flight: FuturesUnordered::new(),
             probed_write: None,
             held_write: None,
-            backlog_stamp: None,
+            backlog_stamp: pause.initial_stamp.take(),
             hangup: None,
             final_writes: None,
         };
@@ -146,7 +171,15 @@ impl<S: ByteStream> Session<S> {
                 self.is_interrupted |= matches!(self.input_state, InputState::Open);
                 self.end_input(Vec::new());
             }
-            self.poll_transmission(context, connection, &mut requests, start_request)
+            self.is_pausing = pause.poll_request(context);
+            if pause.is_paused() {
+                return Poll::Pending;
+            }
+            let result = self.poll_transmission(context, connection, &mut requests, start_request);
+            if result.is_pending() && self.is_pausing && self.is_drained(&requests) {
+                pause.record_pause(self.save_state(connection, &requests));
+            }
+            result
         })
         .await;
         let is_reset = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionReset;
@@ -163,6 +196,63 @@ impl<S: ByteStream> Session<S> {
         // Sends the TLS close notification if the client can still receive it.
         let _ = self.stream.shutdown().now_or_never();
         result
+    }
+
+    async fn register_connection<'a>(
+        &mut self,
+        write_tracker: &'a WriteTracker,
+    ) -> io::Result<TrackedConnection<'a>> {
+        let socket = get_socket(&mut self.stream);
+        let Some(order) = self.restored_order else {
+            socket.register_with_thread().await?;
+            let is_checked = self.is_tcp() || self.parameters.is_replaceable();
+            return Ok(write_tracker.add_connection(is_checked));
+        };
+        // This socket can be unwritable for any time. One turn of the reactor shows its input and hangup.
+        *socket = socket.duplicate_stream()?;
+        yield_now().await;
+        Ok(write_tracker.restore_connection(order))
+    }
+
+    /// Returns whether only unread input and unsent replies remain.
+    fn is_drained<D: BlockDevice, F>(&self, requests: &ActiveRequests<'_, D, F>) -> bool {
+        let has_unstarted_request = match &self.input_state {
+            InputState::Open => false,
+            InputState::Closing(_) => true,
+            InputState::Ended(remaining) => remaining.len() > 0,
+        };
+        !has_unstarted_request
+            && requests.in_flight.is_empty()
+            && requests.probed_write.is_none()
+            && requests.held_write.is_none()
+    }
+
+    fn save_state<D: BlockDevice, F>(
+        &mut self,
+        connection: &TrackedConnection<'_>,
+        requests: &ActiveRequests<'_, D, F>,
+    ) -> PausedSession<S, D::Stamp> {
+        let is_open = matches!(self.input_state, InputState::Open);
+        let connection = match &self.stream {
+            Stream::Left(socket) if is_open => Some((
+                socket.duplicate_stream(),
+                SavedSession {
+                    parameters: self.parameters.clone(),
+                    input: Bytes::copy_from_slice(&self.input),
+                    decoder: self.decoder.clone(),
+                    output: self.replies.output.list_buffers(),
+                    early_magic_bytes: self.replies.early_magic_bytes,
+                    order: connection.save_order(),
+                },
+            )),
+            _ => None,
+        };
+        let backlog_stamp = requests.backlog_stamp.clone();
+        PausedSession {
+            backlog_stamp: backlog_stamp.unwrap_or_else(|| requests.device.create_stamp()),
+            connection,
+            is_client_lost: is_open || self.has_lost_client(),
+        }
     }
 
     fn poll_transmission<'a, D: BlockDevice, F: Future<Output = Completion>>(
@@ -343,6 +433,7 @@ impl<S: ByteStream> Session<S> {
     fn has_capacity(&mut self, in_flight_count: usize) -> bool {
         self.memory.update_capacity(self.replies.output.count_bytes())
             && in_flight_count < MAX_IN_FLIGHT_REQUESTS
+            && !(self.is_pausing && matches!(self.input_state, InputState::Open))
     }
 
     /// Returns the next request to start, or `None` if there will be no more.

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
+use qblock_guard::guard;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::request::is_modification;
@@ -51,17 +53,71 @@ pub(super) struct TrackedConnection<'a> {
     pub may_be_abandoned: Rc<Cell<bool>>,
 }
 
+/// The fields of a [`WriteTracker`] that has no write in flight.
+#[derive(Serialize, Deserialize)]
+pub struct SavedTracker {
+    last_sequence: u64,
+    newest_writer_sequence: u64,
+    latest_first_write_sequence: u64,
+    checked_sequences: BTreeSet<u64>,
+    written_ranges: WrittenRanges,
+}
+
+/// The fields of a [`TrackedConnection`] that has no write in flight.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ConnectionOrder {
+    start_sequence: u64,
+    first_write_sequence: Option<u64>,
+    latest_sequence: u64,
+    confirmed_sequence: u64,
+    is_overtaken: bool,
+}
+
 impl WriteTracker {
+    /// Requires all sessions to be paused.
+    pub fn save_state(&self) -> SavedTracker {
+        SavedTracker {
+            last_sequence: self.last_sequence.get(),
+            newest_writer_sequence: self.newest_writer_sequence.get(),
+            latest_first_write_sequence: self.latest_first_write_sequence.get(),
+            checked_sequences: self.checked_sequences.borrow().clone(),
+            written_ranges: self.written_ranges.borrow().clone(),
+        }
+    }
+
+    pub fn restore(saved: SavedTracker) -> Self {
+        Self {
+            last_sequence: saved.last_sequence.into(),
+            active_writes: RefCell::default(),
+            write_finished: Notify::new(),
+            newest_writer_sequence: saved.newest_writer_sequence.into(),
+            latest_first_write_sequence: saved.latest_first_write_sequence.into(),
+            checked_sequences: saved.checked_sequences.into(),
+            written_ranges: guard!("W7.reload-keeps-written-ranges", saved.written_ranges, else Default::default()).into(),
+        }
+    }
+
     pub(super) fn add_connection(&self, is_checked: bool) -> TrackedConnection<'_> {
         let start_sequence = self.take_sequence();
         self.checked_sequences.borrow_mut().extend(is_checked.then_some(start_sequence));
+        self.restore_connection(ConnectionOrder {
+            start_sequence,
+            first_write_sequence: None,
+            latest_sequence: start_sequence,
+            confirmed_sequence: start_sequence,
+            is_overtaken: false,
+        })
+    }
+
+    /// `order` must belong to this tracker, or to the one from which it was saved.
+    pub(super) fn restore_connection(&self, order: ConnectionOrder) -> TrackedConnection<'_> {
         TrackedConnection {
             tracker: self,
-            start_sequence,
-            first_write_sequence: OnceCell::new(),
-            latest_sequence: Cell::new(start_sequence),
-            confirmed_sequence: Cell::new(start_sequence),
-            is_overtaken: Cell::new(false),
+            start_sequence: order.start_sequence,
+            first_write_sequence: order.first_write_sequence.map(From::from).unwrap_or_default(),
+            latest_sequence: Cell::new(order.latest_sequence),
+            confirmed_sequence: Cell::new(order.confirmed_sequence),
+            is_overtaken: Cell::new(order.is_overtaken),
             may_be_abandoned: Rc::default(),
         }
     }
@@ -73,6 +129,16 @@ impl WriteTracker {
 }
 
 impl TrackedConnection<'_> {
+    pub fn save_order(&self) -> ConnectionOrder {
+        ConnectionOrder {
+            start_sequence: self.start_sequence,
+            first_write_sequence: self.first_write_sequence.get().copied(),
+            latest_sequence: self.latest_sequence.get(),
+            confirmed_sequence: self.confirmed_sequence.get(),
+            is_overtaken: self.is_overtaken.get(),
+        }
+    }
+
     /// Returns whether a newer connection may have begun to write since this one last did.
     pub fn may_have_successor(&self) -> bool {
         self.tracker.newest_writer_sequence.get() > self.start_sequence

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 /// Above this count, half of the ranges are merged with a neighbor, gaps included.
 const MAX_RANGE_COUNT: usize = 1 << 14;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct WrittenRanges {
     /// Maps the start of each range to its end and its connection's sequence. The ranges are disjoint.
     ranges: BTreeMap<u64, (u64, u64)>,

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_nbd::{
-    Address, ExportCatalog, ExportInfo, Listener, NbdClient, Socket, WriteTracker, negotiate,
+    Address, ExportCatalog, ExportInfo, Listener, NbdClient, PauseControl, Socket, WriteTracker,
+    negotiate,
 };
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -112,8 +113,8 @@ impl TestServer {
         let Some(mut session) = negotiate(socket, &*self, tls_acceptor.as_ref()).await? else {
             return Ok(());
         };
-        let result =
-            session.serve(&self.device, &self.write_tracker, self.shutdown.cancelled()).await;
+        let (pause, shutdown) = (PauseControl::new(None), self.shutdown.cancelled());
+        let result = session.serve(&self.device, &self.write_tracker, &pause, shutdown).await;
         self.losses.borrow_mut().push(session.has_lost_client());
         result
     }

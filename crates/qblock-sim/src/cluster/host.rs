@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::disk_faults::DiskDamage;
 use super::gateway::Gateway;
-use super::nbd_gateway::EventSender;
+use super::nbd_gateway::{EventSender, Inheritance};
 use super::position_files::MemoryFile;
 use super::{Cluster, RunningNode};
 use crate::network::{DEAD_PEER_TIMEOUT, Endpoint, MIN_OUTAGE_DURATION, draw_duration};
@@ -49,6 +49,7 @@ pub(super) struct Host {
     pub(super) node: RefCell<Weak<RunningNode>>,
     pub(super) gateway: RefCell<Weak<Gateway>>,
     pub(super) nbd_events: RefCell<Option<EventSender>>,
+    pub(super) nbd_inheritance: RefCell<Option<Inheritance>>,
 }
 
 impl Host {
@@ -165,6 +166,7 @@ impl Cluster {
             node: RefCell::default(),
             gateway: RefCell::default(),
             nbd_events: RefCell::default(),
+            nbd_inheritance: RefCell::default(),
         }));
         self.reset_disk_latency(&name);
         self.start_process(&name);

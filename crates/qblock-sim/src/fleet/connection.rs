@@ -86,7 +86,7 @@ pub struct Connection {
 impl Connection {
     pub(super) fn new(kind: ListenerKind) -> (Self, GatewayStream) {
         let connection = Self { kind, state: Rc::default() };
-        (connection.clone(), GatewayStream(connection))
+        (connection.clone(), GatewayStream(connection, Rc::default()))
     }
 
     fn change_state(&self, change: impl FnOnce(&mut State)) {
@@ -198,11 +198,14 @@ impl Connection {
     }
 }
 
-/// The gateway's end.
-pub(crate) struct GatewayStream(Connection);
+/// The gateway's end, and the count of its duplicates.
+pub(crate) struct GatewayStream(Connection, Rc<()>);
 
 impl Drop for GatewayStream {
     fn drop(&mut self) {
+        if Rc::strong_count(&self.1) > 1 {
+            return;
+        }
         self.0.change_state(|state| {
             state.is_gateway_closed = true;
             state.to_client.held_end = Some(StreamEnd::Close);
@@ -257,6 +260,10 @@ impl AsyncWrite for GatewayStream {
 impl ByteStream for GatewayStream {
     fn get_kind(&self) -> ListenerKind {
         self.0.kind
+    }
+
+    fn duplicate_stream(&self) -> io::Result<Self> {
+        Ok(Self(self.0.clone(), Rc::clone(&self.1)))
     }
 
     fn has_hangup(&self) -> bool {

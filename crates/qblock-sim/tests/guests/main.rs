@@ -8,6 +8,7 @@ mod failover;
 mod leaderless;
 mod migration;
 mod names;
+mod reloads;
 mod restarts;
 mod schedules;
 mod support;

@@ -8,9 +8,9 @@ use std::thread::available_parallelism;
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use clap::{Subcommand, value_parser};
-use qblock_client::{Client, ClientConfig, ClientKind, ClusterDirectory, WritePath};
+use qblock_client::{ClientConfig, ClientKind, ClusterDirectory, WritePath};
 use qblock_disk::start_heap_prefaulting;
-use qblock_gateway::{Gateway, GatewayConfig};
+use qblock_gateway::{CHECK_OPTION, Gateway, GatewayConfig, answer_check};
 use qblock_nbd::Address;
 use qblock_protocol::Role;
 use qblock_protocol::message::link::format_admin_gateway_name;
@@ -23,11 +23,10 @@ use crate::earlier_release::{
     check_earlier_release_stopped, has_obsolete_files, remove_obsolete_files,
 };
 use crate::export_uri::ServerUri;
+use crate::gateway_signals::GatewaySignals;
 use crate::output::format_table;
 use crate::process_report::ProcessReporter;
-use crate::service::{
-    PollingOption, listen_for_termination, open_client_directory, read_host_name, resolve_address,
-};
+use crate::service::{PollingOption, open_client_directory, read_host_name, resolve_address};
 use crate::units::{parse_label, parse_size};
 
 const DEFAULT_SOCKET_NAME: &str = "nbd.sock";
@@ -36,7 +35,7 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Serve every volume and snapshot over NBD, in the foreground
+    /// Serve every volume and snapshot over NBD, in the foreground; SIGHUP reloads the executable
     Run(RunOptions),
     /// List the gateways, with their state and version
     List,
@@ -81,6 +80,9 @@ pub struct RunOptions {
     /// bytes to the disks, but adds a read to such writes
     #[arg(long, value_name = "COUNT", env = "QBLOCK_MAX_PATCH_PAGES", default_value_t = ClientConfig::default().max_patch_pages)]
     max_patch_pages: usize,
+    /// Tell a running gateway whether this executable can continue it
+    #[arg(long = CHECK_OPTION, hide = true)]
+    is_reload_check: bool,
     #[command(flatten)]
     _config: ConfigFileOption,
 }
@@ -121,6 +123,7 @@ fn select_gateway_name(directory: &ClusterDirectory) -> String {
 
 async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {
     let RunOptions { socket, listen, tls_directory, rack, threads, cache_size, .. } = run_options;
+    let signals = GatewaySignals::listen()?;
     let directory = open_client_directory(&options.get_cluster_path()?, Role::Gateway)?;
     if has_obsolete_files(directory.path()) {
         check_earlier_release_stopped(&directory).await?;
@@ -155,23 +158,33 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
     let reporter = ProcessReporter::new(&directory, directory.connect(rack.clone())?)
         .with_nbd_uri(plain_address.map(ServerUri::of_address));
     let worker_directory = directory.clone().with_polling(run_options.polling.busy_poll);
-    let create_client =
-        move || worker_directory.connect(rack).map(|cluster| Client::new(cluster, client_config));
+    let state_directory = directory.path().into();
+    let config = GatewayConfig {
+        addresses,
+        tls_directory,
+        worker_count,
+        state_directory,
+        client: client_config,
+    };
+    if run_options.is_reload_check {
+        return Ok(answer_check(&config)?);
+    }
 
     start_heap_prefaulting();
-    let termination = listen_for_termination()?;
-    let state_directory = directory.path().into();
-    let config = GatewayConfig { addresses, tls_directory, worker_count, state_directory };
-    let gateway = Gateway::start(config, create_client).await?;
+    let gateway = Gateway::start(config, move || worker_directory.connect(rack)).await?;
     let reporter = reporter.with_gateway(&gateway);
     reporter.report_start().await;
-    tracing::info!(addresses = ?address_list, worker_count, "serving NBD");
+    let reload_count = gateway.get_reload_count();
+    tracing::info!(addresses = ?address_list, worker_count, reload_count, "serving NBD");
     let stop = async {
-        termination.await;
+        signals.run_until_termination(&gateway).await;
         let counters = serde_json::json!(gateway.collect_counters().await.ok());
         tracing::info!(%counters, "stopping");
     };
-    sd_notify::notify(&[NotifyState::Ready])?;
+    sd_notify::notify(&[
+        NotifyState::Ready,
+        NotifyState::Status(&format!("Serving, after {reload_count} reloads")),
+    ])?;
     tokio::select! {
         result = gateway.serve(stop) => result?,
         error = reporter.clone().run() => return Err(error),

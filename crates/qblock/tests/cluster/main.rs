@@ -29,6 +29,7 @@ mod qemu_guest;
 mod real_clients;
 mod reboots;
 mod recovery_procedures;
+mod reload;
 mod relocation;
 mod rolling_restart;
 mod scale;

@@ -39,6 +39,8 @@ pub struct GatewayReport {
 impl GatewayReport {
     /// The counter of the failures since the claim file was last opened or written.
     pub const CLAIM_FILE_FAILURES: &str = "claim_file_failures";
+    /// The counter of the process's reloads, which reset the others.
+    pub const RELOADS: &str = "reloads";
 }
 
 /// Totals of one volume's successful requests. They restart when the gateway reopens the volume.

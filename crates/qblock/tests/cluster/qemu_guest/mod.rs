@@ -1,6 +1,7 @@
 //! A Linux guest that writes and verifies files on a clone while the cluster changes beneath it.
 
 mod machine;
+mod online_changes;
 mod ownership;
 
 use qblock::launcher::Signal;

@@ -124,6 +124,33 @@ impl TestCluster {
         self.run(&format!("cluster start-process {name}"));
     }
 
+    pub fn read_log(&self, process_name: &str) -> String {
+        fs::read_to_string(self.path().join(process_name).join("log")).unwrap()
+    }
+
+    /// Sends SIGHUP, and returns the log line with which the gateway serves again or refuses.
+    #[track_caller]
+    pub fn request_reload(&self, gateway_name: &str) -> String {
+        let start_index = self.read_log(gateway_name).len();
+        self.send_signal(gateway_name, Signal::HUP);
+        let find_result = || {
+            let is_result =
+                |line: &&str| line.contains("serving NBD") || line.contains("was cancelled");
+            self.read_log(gateway_name)[start_index..]
+                .lines()
+                .find(is_result)
+                .unwrap_or("")
+                .to_owned()
+        };
+        wait_until(find_result, |line| !line.is_empty())
+    }
+
+    #[track_caller]
+    pub fn reload_gateway(&self, gateway_name: &str) {
+        let line = self.request_reload(gateway_name);
+        assert!(line.contains("serving NBD"), "line={line}");
+    }
+
     /// Returns the first `status` report with the given `health`.
     #[track_caller]
     pub fn wait_for_health(&self, health: &str) -> Value {

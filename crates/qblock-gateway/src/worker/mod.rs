@@ -1,23 +1,28 @@
 //! One cluster client, which serves the exports of the volumes that are assigned to it.
 
+mod saved_worker;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use qblock_client::{Client, ExportName, Volume, VolumeError};
+use qblock_client::{Client, ClientConfig, ExportName, VolumeError};
 use qblock_nbd::{ByteStream, ExportInfo, Session, WriteTracker};
 use qblock_protocol::{VolumeId, guard};
+use qblock_quorum::Cluster;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+pub use self::saved_worker::{SavedWorker, WorkerSnapshot};
 use crate::assignment::Assignment;
 use crate::claim_file::ClaimFile;
+use crate::connections::{Connection, ConnectionTable, PauseScope, Registration};
 use crate::device::{VolumeDevice, create_export_info};
 use crate::polling::RequestPoller;
-use crate::{GatewayError, NbdCounters, WorkerCounters};
+use crate::{GatewayError, NbdCounters, ReloadError, WorkerCounters};
 
 const COMMAND_QUEUE_CAPACITY: usize = 256;
 const VOLUME_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
@@ -25,6 +30,8 @@ const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Time for which a query about an export waits for the cluster, so that an inspection ends with the cause.
 /// The option that selects an export waits as long as its client does.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// Time for which a reload waits for third members and commit marks. Repair replaces those that it misses.
+const RELOAD_FLUSH_TIMEOUT: Duration = Duration::from_millis(30);
 pub const SESSION_DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An export that a worker keeps open until it receives the session or `session_sender` is dropped.
@@ -50,6 +57,20 @@ pub enum Command<S> {
     },
     ListExports(oneshot::Sender<Vec<String>>),
     GetCounters(oneshot::Sender<WorkerCounters>),
+    CheckLeader(oneshot::Sender<bool>),
+    /// See [`ConnectionTable::pause_connections`].
+    Pause {
+        scope: PauseScope,
+        max_wait: Duration,
+        reply: oneshot::Sender<Vec<String>>,
+    },
+    FlushReplicas(oneshot::Sender<()>),
+    /// Blocks the worker's thread from the save until the sender of `release` is dropped.
+    Save {
+        reply: oneshot::Sender<Result<WorkerSnapshot<S>, ReloadError>>,
+        release: std::sync::mpsc::Receiver<()>,
+    },
+    Resume(oneshot::Sender<()>),
 }
 
 pub struct WorkerHandle<S> {
@@ -60,23 +81,25 @@ pub struct WorkerHandle<S> {
 pub struct WorkerStartup<S> {
     worker_index: usize,
     assignments: Vec<Assignment>,
+    snapshot: Option<WorkerSnapshot<S>>,
     claim_file: ClaimFile,
     shutdown: CancellationToken,
     commands: mpsc::Receiver<Command<S>>,
 }
 
 impl<S: ByteStream> WorkerHandle<S> {
-    /// `assignments` are those of the worker's claims in `claim_file`.
+    /// `assignments` are those of the volumes in `snapshot`, or else of the worker's claims in `claim_file`.
     pub fn new(
         worker_index: usize,
         assignments: Vec<Assignment>,
+        snapshot: Option<WorkerSnapshot<S>>,
         claim_file: ClaimFile,
         shutdown: CancellationToken,
     ) -> (Self, WorkerStartup<S>) {
         let (sender, commands) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
         (
             Self { commands: sender },
-            WorkerStartup { worker_index, assignments, claim_file, shutdown, commands },
+            WorkerStartup { worker_index, assignments, snapshot, claim_file, shutdown, commands },
         )
     }
 
@@ -96,21 +119,35 @@ impl<S: ByteStream> WorkerHandle<S> {
 }
 
 impl<S: ByteStream> WorkerStartup<S> {
-    /// Must directly follow the creation of `client`. The result runs until `shutdown` is cancelled or the
-    /// handle is dropped, and then closes all volumes.
-    pub fn start_worker(self, client: Client) -> impl Future<Output = ()> {
-        let Self { worker_index, assignments, claim_file, shutdown, commands } = self;
-        let (store, claims) = claim_file.create_store(worker_index);
-        client.set_claim_store(store, claims);
-        let (volumes, counters, poller) = Default::default();
-        let worker = Rc::new(Worker { client, shutdown, volumes, counters, poller });
+    /// The future runs until `shutdown` is cancelled or the handle is dropped, and then closes all volumes.
+    pub fn start_worker(
+        self,
+        cluster: Rc<Cluster>,
+        config: ClientConfig,
+    ) -> (Rc<Worker<S>>, impl Future<Output = ()>) {
+        let Self { worker_index, assignments, snapshot, claim_file, shutdown, commands } = self;
+        let (store, mut lost_claims) = claim_file.create_store(worker_index);
+        let (client, restored) = match snapshot {
+            Some(snapshot) => {
+                lost_claims.clear();
+                let (client, restored) = snapshot.restore_client(cluster, config);
+                (client, Some(restored))
+            }
+            None => (Client::new(cluster, config), None),
+        };
+        client.set_claim_store(store, lost_claims);
+        let (connections, (volumes, counters, poller)) =
+            (ConnectionTable::new(), Default::default());
+        let worker = Rc::new(Worker { client, connections, shutdown, volumes, counters, poller });
         assignments.into_iter().for_each(|assignment| drop(worker.register_volume(assignment)));
-        worker.run(commands)
+        let sessions = restored.map(|restored| worker.restore_connections(restored));
+        (Rc::clone(&worker), worker.run(commands, sessions.unwrap_or_default()))
     }
 }
 
-struct Worker {
-    client: Client,
+pub struct Worker<S> {
+    pub client: Client,
+    connections: Rc<ConnectionTable<S>>,
     shutdown: CancellationToken,
     /// The volumes that are open, attached or recently closed, by name.
     volumes: RefCell<BTreeMap<String, Rc<AssignedVolume>>>,
@@ -137,9 +174,21 @@ impl AssignedVolume {
     }
 }
 
-impl Worker {
-    async fn run<S: ByteStream>(self: Rc<Self>, mut commands: mpsc::Receiver<Command<S>>) {
+impl<S: ByteStream> Worker<S> {
+    async fn run(
+        self: Rc<Self>,
+        mut commands: mpsc::Receiver<Command<S>>,
+        restored_sessions: Vec<(Session<S>, Registration<S>)>,
+    ) {
         let mut tasks = JoinSet::new();
+        for (session, registration) in restored_sessions {
+            let assigned = self.volumes.borrow()[&registration.connection.name.volume_name].clone();
+            let worker = Rc::clone(&self);
+            tasks.spawn_local(async move {
+                let _assigned = assigned;
+                worker.serve_session(session, registration).await;
+            });
+        }
         let mut release_timer = interval(VOLUME_RELEASE_INTERVAL);
         loop {
             tokio::select! {
@@ -152,6 +201,7 @@ impl Worker {
                 _ = release_timer.tick() => self.release_unused_volumes(),
             }
         }
+        self.connections.resume_connections();
         // A session that cannot finish must not keep the other volumes from detaching cleanly.
         let drain_sessions = async {
             while let Some(result) = tasks.join_next().await {
@@ -186,7 +236,7 @@ impl Worker {
     }
 
     /// A reply is discarded if its connection has closed meanwhile.
-    async fn handle_command<S: ByteStream>(self: Rc<Self>, command: Command<S>) {
+    async fn handle_command(self: Rc<Self>, command: Command<S>) {
         match command {
             Command::FindExport { assignment: _assignment, name, mut reply } => {
                 let describe_export = async || self.client.describe_export(&name).await;
@@ -212,14 +262,31 @@ impl Worker {
                 let info = create_export_info(&name, volume.describe_export());
                 let _ = reply.send(Ok(OpenExport { info, session_sender }));
                 if let Ok(session) = session.await {
-                    self.serve_session(session, &name, &volume, &assigned.get_write_tracker(&name))
-                        .await;
+                    let tracker = assigned.get_write_tracker(&name);
+                    let registration = self.connections.add_connection(name, volume, tracker, None);
+                    self.serve_session(session, registration).await;
                 }
             }
             Command::ListExports(reply) => drop(reply.send(self.client.list_exports().await)),
             Command::GetCounters(reply) => {
                 let nbd = *self.counters.borrow();
                 let _ = reply.send(WorkerCounters { nbd, client: self.client.get_counters() });
+            }
+            Command::CheckLeader(reply) => _ = reply.send(self.client.fetch_leader_state().await),
+            Command::Pause { scope, max_wait, reply } => {
+                _ = reply.send(self.connections.pause_connections(scope, max_wait).await);
+            }
+            Command::FlushReplicas(reply) => {
+                timeout(RELOAD_FLUSH_TIMEOUT, self.client.flush_replicas()).await.ok();
+                _ = reply.send(());
+            }
+            Command::Save { reply, release } => {
+                _ = reply.send(self.save_state());
+                _ = release.recv();
+            }
+            Command::Resume(reply) => {
+                self.connections.resume_connections();
+                _ = reply.send(());
             }
         }
     }
@@ -262,13 +329,8 @@ impl Worker {
         }
     }
 
-    async fn serve_session<S: ByteStream>(
-        &self,
-        mut session: Session<S>,
-        name: &ExportName,
-        volume: &Volume,
-        write_tracker: &WriteTracker,
-    ) {
+    async fn serve_session(&self, mut session: Session<S>, registration: Registration<S>) {
+        let Connection { name, volume, write_tracker, pause, .. } = &*registration.connection;
         // This stays set if the task is dropped.
         volume.set_user_lost(true);
         // A session polls its token on every pass, which takes a lock: a child token is uncontended.
@@ -285,7 +347,7 @@ impl Worker {
         }
         let device = VolumeDevice::new(name, volume, &self.counters, &self.poller);
         self.counters.borrow_mut().open_connection_count += 1;
-        let result = session.serve(&device, write_tracker, stop.cancelled()).await;
+        let result = session.serve(&device, write_tracker, pause, stop.cancelled()).await;
         self.counters.borrow_mut().open_connection_count -= 1;
         let is_client_lost = session.has_lost_client();
         volume.set_user_lost(is_client_lost);
