@@ -6,10 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::block::Commit;
-use qblock_protocol::message::change::VoteOnChanges;
+use qblock_protocol::message::change::{DecisionBallot, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, NodeCommand};
 use qblock_protocol::message::position::StorePositions;
-use qblock_protocol::{GroupEntry, GroupId};
+use qblock_protocol::{GroupEntry, GroupId, StateUpdate};
 use qblock_sim::{Message, RuleAction, RuleId, wait_until};
 use tokio::time::{sleep, timeout};
 
@@ -119,9 +119,9 @@ fn keeps_outcome_of_change_after_restore_of_member_that_has_promised_activation(
 }
 
 #[test]
-fn refuses_activation_of_paused_joining_node_after_restore_has_erased_abort() {
+fn refuses_to_promise_activation_after_restore_has_erased_abort() {
     run_configured_fixture(
-        // The restored voter does not abort again before the joining node asks it.
+        // The restored voter does not abort again before the prepare arrives.
         |config, _| config.membership.change_timeout = OBSERVATION_PERIOD,
         async |fixture @ Fixture { cluster, voters, third, .. }| {
             let network = cluster.network();
@@ -144,8 +144,19 @@ fn refuses_activation_of_paused_joining_node_after_restore_has_erased_abort() {
             })
             .await;
 
-            cluster.resume_process(&joining_name);
+            // The joining node's own attempt ends with its connection to the previous process.
+            let prepare = VoteOnChanges {
+                update: StateUpdate::default(),
+                ballot: DecisionBallot::ACTIVATION,
+                proposals: vec![((GroupId::ZERO, changing.epoch), None)],
+            };
+            let node_id = cluster.get_node(&voters[0]).unwrap().get_member().unwrap().node_id;
+            let sender = Rc::clone(cluster.get_node(&voters[1]).unwrap().cluster());
+            let votes = sender.call_node(node_id, &prepare).await.unwrap().unwrap();
 
+            assert_eq!(fixture.get_group(&voters[0]), changing);
+            assert_eq!(votes.registers, [None], "the restored voter has promised the activation");
+            cluster.resume_process(&joining_name);
             assert_eq!(decided.await.members, changing.members, "the change has two outcomes");
         },
     );
