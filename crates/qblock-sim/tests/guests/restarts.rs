@@ -154,6 +154,25 @@ fn deletes_volume_only_by_id_while_another_gateway_is_silent() {
     });
 }
 
+#[test]
+fn ends_loss_of_client_that_does_not_reconnect_only_by_later_write() {
+    run_by_name(async |fleet| {
+        let start_client = async || fleet.start_client(0, VOLUME_NAME, ClientKind::Libnbd).await;
+        start_client().await.unwrap().write(0).await.unwrap();
+        fleet.restart_gateway(0);
+
+        start_client().await.unwrap().shut_down();
+        sleep(SHORT_DELAY).await;
+        assert_command_refused(fleet.replace_volume(false).await);
+
+        let successor = start_client().await.unwrap();
+        successor.write(0).await.unwrap();
+        successor.shut_down();
+        sleep(SHORT_DELAY).await;
+        fleet.replace_volume(false).await.unwrap();
+    });
+}
+
 /// Returns a guest that has been idle since its gateway's restart, and a tool that has written there since.
 async fn write_beside_idle_guest(fleet: &Fleet, tool_kind: ClientKind) -> (Guest, Guest) {
     // The guest joins a claim that the catalog already has.
