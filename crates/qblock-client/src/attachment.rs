@@ -101,6 +101,8 @@ pub(crate) enum DetachMode {
     ReleaseIfClosed,
     /// The client takes the next attachment if the volume is open.
     RenewIfOpen,
+    /// Like `RenewIfOpen`, but the epoch ends uncleanly, and also between the parts of a discard.
+    RenewUncleanly,
 }
 
 impl VolumeState {
@@ -376,15 +378,15 @@ impl VolumeState {
         if !is_required() {
             return Ok(());
         }
-        let _guard = match self.drain_writes().await {
+        let _guard = match self.drain_writes(mode).await {
             Err(_) if mode == DetachMode::HandOver && self.is_blocking_other_writers().await => {
                 return self.fence_attachment(attach_epoch).await;
             }
             result => result?,
         };
         // Without a leader, the client would give up its epoch and get no other.
-        let is_continued =
-            self.is_open() && matches!(mode, DetachMode::HandOver | DetachMode::RenewIfOpen);
+        let is_renewal = matches!(mode, DetachMode::RenewIfOpen | DetachMode::RenewUncleanly);
+        let is_continued = self.is_open() && (is_renewal || mode == DetachMode::HandOver);
         if is_continued && is_required() && !fetch_latest_state(&self.context.cluster).await {
             return Err(VolumeError::LeaderUnconfirmed);
         }
@@ -393,10 +395,12 @@ impl VolumeState {
         }
         // The request can take effect even if the call fails, so no later write may use the epoch.
         self.attachment.latest.take();
-        if mode != DetachMode::RenewIfOpen || !self.is_open() {
+        if !is_renewal || !self.is_open() {
             return self.send_detach(attach_epoch).await;
         }
-        self.send_renewal(attach_epoch).await
+        let mut detach = self.create_detach(attach_epoch);
+        detach.is_clean &= mode != DetachMode::RenewUncleanly;
+        self.send_renewal(detach).await
     }
 
     /// Replaces the epoch that a restored session holds. Unlike `AttachWriter`, a renewal changes no claim
@@ -410,13 +414,13 @@ impl VolumeState {
         self.attachment.saved_epoch.set(is_attached.then_some(attach_epoch));
         let _guard = self.attachment.drain_lock.write().await;
         match self.is_open() {
-            true => self.send_renewal(attach_epoch).await,
+            true => self.send_renewal(self.create_detach(attach_epoch)).await,
             false => self.send_detach(attach_epoch).await,
         }
     }
 
-    async fn send_renewal(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {
-        let request = RenewAttachment { detach: self.create_detach(attach_epoch) };
+    async fn send_renewal(&self, detach: Detach) -> Result<(), VolumeError> {
+        let (attach_epoch, request) = (detach.attach_epoch, RenewAttachment { detach });
         let reply = self.context.cluster.call_controller(&request).await??;
         self.context.cluster.merge_signed_state(reply.update);
         reply.attach_epoch.inspect(|&next_epoch| self.install_attachment(next_epoch, attach_epoch));
@@ -438,7 +442,10 @@ impl VolumeState {
     }
 
     /// Waits for the running writes, and holds up the later ones until the guard is dropped.
-    async fn drain_writes(&self) -> Result<RwLockWriteGuard<'_, ()>, VolumeError> {
+    async fn drain_writes(
+        &self,
+        mode: DetachMode,
+    ) -> Result<RwLockWriteGuard<'_, ()>, VolumeError> {
         let (AttachmentState { drain_lock, drain_deadline, .. }, now) =
             (&self.attachment, Instant::now());
         let deadline = drain_deadline.get().filter(|&deadline| now < deadline + DRAIN_RETRY_DELAY);
@@ -447,7 +454,7 @@ impl VolumeState {
         let divided_discards = &self.attachment.divided_discards;
         let acquire_lock = async {
             let mut guard = drain_lock.write().await;
-            while !divided_discards.is_empty() {
+            while !divided_discards.is_empty() && mode != DetachMode::RenewUncleanly {
                 drop(guard);
                 divided_discards.wait_for_earlier_operations().await;
                 guard = drain_lock.write().await;

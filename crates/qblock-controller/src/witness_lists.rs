@@ -138,6 +138,7 @@ mod tests {
             configured_quota_bytes: None,
             witness_ids: WitnessIds::default(),
             witness_revision: Revision::ZERO,
+            position: None,
         };
         (0..node_count).map(create_node).collect()
     }

@@ -205,7 +205,7 @@ async fn send_heartbeats(
                 let revision = apply_reply(sender, reply);
                 // Only then has the leader checked that it still leads.
                 if !request.report.is_confirmed {
-                    handle_leader_state(replica, revision);
+                    handle_leader_state(replica, revision).await;
                 }
                 if std::mem::take(&mut is_first_reply) {
                     schedule_release(replica, replica.store.list_group_ids());

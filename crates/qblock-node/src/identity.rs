@@ -1,10 +1,11 @@
 //! The node's incarnation, and the conditions under which it may vote (R9).
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 
 use qblock_protocol::message::position::StoredPosition;
 use qblock_protocol::message::session::{LogPosition, Witness};
-use qblock_protocol::{GroupEntry, Member, NodeId, REPLICA_COUNT, guard};
+use qblock_protocol::{AttachEpoch, GroupEntry, Member, NodeId, REPLICA_COUNT, VolumeId, guard};
 use qblock_store::Store;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -100,6 +101,8 @@ pub(crate) struct Identity {
     pub boot_entries: RefCell<BootEntries>,
     /// Whether the node has merged a state that the leader read after this start.
     pub has_leader_state: Cell<bool>,
+    /// The unclean marks at the latest reboot, until every partner has compared this start.
+    pub reboot_unclean_epochs: RefCell<BTreeMap<VolumeId, AttachEpoch>>,
     /// The latest witness that arrived while the node had no incarnation.
     pub early_witness: Cell<Option<Witness>>,
     pub early_callers: EarlyCallers,
@@ -114,6 +117,7 @@ impl Identity {
             boot: Cell::default(),
             boot_entries: RefCell::default(),
             has_leader_state: Cell::default(),
+            reboot_unclean_epochs: RefCell::default(),
             early_witness: Cell::default(),
             early_callers: EarlyCallers::default(),
         }

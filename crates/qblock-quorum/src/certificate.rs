@@ -21,8 +21,7 @@ use qblock_protocol::{Member, NodeId, guard, is_majority};
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
 
-use crate::position_queue::is_same_boot;
-use crate::{CertificateError, Cluster};
+use crate::{CertificateError, Cluster, is_covered};
 
 /// After its second vote, a decision waits for the third as long as it has taken so far, within these
 /// bounds. It then stores the voters' positions, and takes whichever completes first.
@@ -48,7 +47,7 @@ impl VoterPosition {
 
     /// Returns whether `witness` is this position or an earlier one of the same boot.
     pub fn covers_position(self, witness: Witness) -> bool {
-        is_same_boot(self.to_witness(), witness) && witness.position <= self.position
+        is_covered(witness, self.to_witness())
     }
 
     pub fn to_witness(self) -> Witness {
@@ -60,7 +59,8 @@ impl VoterPosition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WitnessPolicy {
     Required,
-    /// For reads, which need only two members (promise 3). Witnesses that reply are still awaited.
+    /// For reads, which need only two members (promise 3). Witnesses that reply are still awaited,
+    /// and otherwise a leader that replies.
     IfResponsive,
 }
 
@@ -138,7 +138,7 @@ impl Cluster {
 
     /// Returns whether `voter` is still in the boot of its position. It confirms sequence 0 of that boot
     /// without writing its witness file, and no position of another boot.
-    async fn is_boot_running(self: &Rc<Self>, voter: Witness) -> bool {
+    pub(crate) async fn is_boot_running(self: &Rc<Self>, voter: Witness) -> bool {
         let witness = Witness { position: LogPosition { sequence: 0, ..voter.position }, ..voter };
         let history_id = self.state().history_id();
         let request = StorePositions { history_id, positions: vec![witness] };
@@ -146,7 +146,8 @@ impl Cluster {
     }
 
     /// Returns whether a majority of the witnesses has stored the position. If they fail or are silent,
-    /// the voter tries too: the leader replaces no witness that only this process cannot reach.
+    /// the voter tries too: the leader replaces no witness that only this process cannot reach. A read
+    /// then stores the position on the leader instead.
     async fn reach_witnesses(
         self: &Rc<Self>,
         voter: &VoterPosition,
@@ -166,7 +167,13 @@ impl Cluster {
         let is_optional =
             policy == WitnessPolicy::IfResponsive && guard!("R20.read-without-witnesses");
         match error {
-            _ if is_optional => Ok(is_forwarded.await),
+            _ if is_optional => {
+                let is_stored = is_forwarded.await;
+                if !is_stored && guard!("R20.leader-replaces-witnesses") {
+                    self.reach_leader(voter.to_witness()).await?;
+                }
+                Ok(is_stored)
+            }
             Some(error) => is_forwarded.await.then_some(true).ok_or(error),
             None => tokio::select! {
                 biased;

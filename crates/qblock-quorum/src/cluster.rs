@@ -18,6 +18,7 @@ use tokio::sync::futures::Notified;
 use crate::Backoff;
 use crate::commit::CommitQueue;
 use crate::controller_pool::ControllerPool;
+use crate::leader_positions::LeaderPositions;
 use crate::node_pool::NodePool;
 use crate::outage::Outages;
 use crate::position_queue::PositionQueues;
@@ -75,6 +76,7 @@ pub struct Cluster {
     pub(crate) controllers: RefCell<ControllerPool>,
     pub(crate) commits: RefCell<CommitQueue>,
     pub(crate) position_queues: RefCell<PositionQueues>,
+    pub(crate) leader_positions: RefCell<LeaderPositions>,
     /// Moving average of the time until a majority has answered a read.
     pub(crate) read_latency: Cell<Duration>,
     /// The running requests for a group's entry.
@@ -102,6 +104,7 @@ impl Cluster {
             controllers: RefCell::new(ControllerPool::new(&config.controller_addresses)),
             commits: RefCell::default(),
             position_queues: RefCell::default(),
+            leader_positions: RefCell::default(),
             read_latency: Cell::default(),
             group_refreshes: RefCell::default(),
             outages: Outages::default(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qblock_protocol::message::block::{BlockError, VoteError};
+use qblock_protocol::message::block::{BlockError, VoteError, VoteHeader};
 use qblock_protocol::{BlockKey, GroupId, NodeId, VolumeId};
 use qblock_rpc::{Refusal, RpcError};
 
@@ -22,6 +22,13 @@ pub enum CallError {
     /// The entries of `SenderBehind` have been moved into the cached state.
     #[error(transparent)]
     Refused(VoteError),
+}
+
+impl CallError {
+    /// Returns whether the node runs an earlier build, during a rolling upgrade.
+    pub(crate) fn is_unknown_method(&self) -> bool {
+        matches!(self, Self::Rpc(RpcError::Refused(Refusal::UnknownMethod { .. })))
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -86,6 +93,13 @@ pub enum QuorumError {
         node_names: Box<[String; 2]>,
         source: CertificateError,
     },
+    #[error(
+        "node_id={voter_id} has rebooted while another member of group_id={} is silent, so a discard \
+         cannot rely on its records of volume_id={}; start that member or a majority of the controllers",
+        header.group_id,
+        header.volume_id
+    )]
+    UncomparedReboot { header: VoteHeader, voter_id: NodeId },
     /// Every node refuses this process's role, so a repetition cannot succeed.
     #[error("{0}; use the credentials of an administrator or a gateway")]
     Denied(Refusal),

@@ -25,6 +25,8 @@ pub(crate) struct NodePool {
     last_connection_id: u64,
     /// Counts the boots of all nodes that votes have shown.
     known_boot_count: u64,
+    /// Counts the votes of all nodes.
+    vote_count: u64,
     /// From the connections that have ended.
     flow_totals: FlowTotals,
     /// The advertised address and the listening address of the node in this process.
@@ -40,6 +42,8 @@ struct Peer {
     witness: Option<Witness>,
     /// A position in the boot of the latest vote, and the `known_boot_count` before its first vote.
     boot: Option<(Witness, u64)>,
+    /// The pool's `vote_count` after the latest vote.
+    vote_count: u64,
 }
 
 struct Failure {
@@ -168,10 +172,22 @@ impl Cluster {
         let peer = pool.peers.entry(witness.member.node_id).or_default();
         peer.record_witness(witness);
         peer.slow_until = None;
+        pool.vote_count += 1;
+        peer.vote_count = pool.vote_count;
         if peer.boot.is_none_or(|(known, _)| !is_same_boot(known, witness)) {
             peer.boot = Some((witness, pool.known_boot_count));
             pool.known_boot_count += 1;
         }
+    }
+
+    /// Returns how many votes of all nodes have arrived so far.
+    pub fn get_vote_count(&self) -> u64 {
+        self.nodes.borrow().vote_count
+    }
+
+    /// Returns whether a vote of `node_id` has arrived after the first `vote_count`.
+    pub fn has_later_vote(&self, node_id: NodeId, vote_count: u64) -> bool {
+        self.nodes.borrow().peers.get(&node_id).is_some_and(|peer| peer.vote_count > vote_count)
     }
 
     /// Returns how many boots the votes of all nodes have shown so far.

@@ -14,8 +14,8 @@ use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteHeader};
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{
-    BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE, REPLICA_COUNT,
-    StripeIndex, VolumeEntry, compute_group_id, guard,
+    AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE,
+    REPLICA_COUNT, StripeIndex, VolumeEntry, compute_group_id, guard,
 };
 use qblock_quorum::{CallError, QuorumError, ReadTarget, VoterPosition, WitnessPolicy};
 use qblock_rpc::RpcError;
@@ -65,12 +65,19 @@ impl Candidates {
 struct Listing<'a> {
     reader: Reader<'a>,
     base_layer_id: Option<LayerId>,
+    witness_policy: WitnessPolicy,
     start_index: u32,
     candidates: Candidates,
     /// Groups for which no attempt has had enough replies.
     remaining_group_ids: BTreeSet<GroupId>,
     /// The two votes of each group whose replies rely on floors that have no certificate yet.
-    floor_voters: BTreeMap<GroupId, Vec<VoterPosition>>,
+    floor_voters: BTreeMap<GroupId, FloorVotes>,
+}
+
+struct FloorVotes {
+    header: VoteHeader,
+    unclean_epoch: AttachEpoch,
+    voters: Vec<VoterPosition>,
 }
 
 impl Reader<'_> {
@@ -79,9 +86,20 @@ impl Reader<'_> {
         self,
         stripe_indexes: Range<u32>,
     ) -> Result<Candidates, QuorumError> {
+        self.list_with_policy(stripe_indexes, WitnessPolicy::IfResponsive).await
+    }
+
+    /// Like [`Self::list_candidates`]. A discard, which leaves the other blocks unchanged, needs
+    /// [`WitnessPolicy::Required`]. That also fails with [`QuorumError::UncomparedReboot`].
+    pub async fn list_with_policy(
+        self,
+        stripe_indexes: Range<u32>,
+        policy: WitnessPolicy,
+    ) -> Result<Candidates, QuorumError> {
         // A volume that does not exist ends the chain, and its own listing reports the error.
         let listings = loop {
-            let list_volume = |reader: Self| reader.list_volume(stripe_indexes.clone(), None);
+            let list_volume =
+                |reader: Self| reader.list_volume(stripe_indexes.clone(), None, policy);
             match try_join_all(self.iter_chain().map(list_volume)).await {
                 Err(QuorumError::NotFound(volume_id))
                     if self.has_lost_ancestor(volume_id).await => {}
@@ -106,6 +124,7 @@ impl Reader<'_> {
         self,
         stripe_indexes: Range<u32>,
         base_layer_id: Option<LayerId>,
+        witness_policy: WitnessPolicy,
     ) -> Result<Candidates, QuorumError> {
         let group_count = self.context.cluster.state().group_count();
         if group_count == 0 {
@@ -116,6 +135,7 @@ impl Reader<'_> {
         let mut listing = Listing {
             reader: self,
             base_layer_id,
+            witness_policy,
             start_index: stripe_indexes.start,
             candidates: Candidates { block_masks: BTreeMap::new(), end_index: stripe_indexes.end },
             floor_voters: BTreeMap::new(),
@@ -174,7 +194,8 @@ impl Listing<'_> {
         let mut awaited_members =
             BTreeSet::from_iter(requests.keys().copied().filter(is_responsive));
         let mut reply_counts = BTreeMap::<GroupId, usize>::new();
-        let mut floor_voters = BTreeMap::<GroupId, Vec<VoterPosition>>::new();
+        let mut floor_voters = BTreeMap::new();
+        let unclean_epoch = volume.unclean_epoch.unwrap_or_default();
         let mut minority_count = self.remaining_group_ids.len();
         let mut last_error = CallError::TimedOut(cluster.get_hedge_delay());
         let mut deadline = reader.context.compute_deadline();
@@ -190,8 +211,9 @@ impl Listing<'_> {
             let is_refused = matches!(result, Err(CallError::Refused(_)));
             match result {
                 Ok((StripeList { block_masks, end_index }, floor_votes)) => {
-                    for (group_id, voter) in floor_votes {
-                        floor_voters.entry(group_id).or_default().push(voter);
+                    for (header, voter) in floor_votes {
+                        let votes = FloorVotes { header, unclean_epoch, voters: Vec::new() };
+                        floor_voters.entry(header.group_id).or_insert(votes).voters.push(voter);
                     }
                     self.candidates.merge(block_masks, end_index.get());
                     for (group_id, _) in &request.groups {
@@ -224,16 +246,23 @@ impl Listing<'_> {
         let cluster = &self.reader.context.cluster;
         let groups =
             mem::take(&mut self.floor_voters).into_iter().filter(|_| guard!("R20.listing"));
-        let attempts = groups.map(async |(group_id, voters)| {
-            Some((
-                group_id,
-                cluster.certify_votes(&voters, WitnessPolicy::IfResponsive).await.err()?,
-            ))
-        });
+        let policy = self.witness_policy;
+        let certify_group = async |FloorVotes { header, unclean_epoch, voters }| {
+            let result = cluster.certify_votes(&voters, policy).await;
+            result
+                .map_err(|source| cluster.create_uncertified_error(header.group_id, source))?;
+            if policy == WitnessPolicy::Required && guard!("R20.unlisted-blocks") {
+                let voter_ids = voters.iter().map(|voter| voter.member.node_id);
+                cluster.check_reboots(header, unclean_epoch, voter_ids).await?;
+            }
+            Ok(())
+        };
+        let attempts = groups
+            .map(async |(group_id, votes)| Some((group_id, certify_group(votes).await.err()?)));
         let mut result = Ok(());
-        for (group_id, source) in join_all(attempts).await.into_iter().flatten() {
+        for (group_id, error) in join_all(attempts).await.into_iter().flatten() {
             self.remaining_group_ids.insert(group_id);
-            result = Err(cluster.create_uncertified_error(group_id, source));
+            result = Err(error);
         }
         result
     }
@@ -271,7 +300,7 @@ async fn list_member(
     member: Member,
     request: &ListStripes,
     needs_floors: bool,
-) -> Result<(StripeList, Vec<(GroupId, VoterPosition)>), CallError> {
+) -> Result<(StripeList, Vec<(VoteHeader, VoterPosition)>), CallError> {
     let cluster = &reader.context.cluster;
     let ListStripes { volume_id, attach_epoch, ref groups, ref stripe_indexes, .. } = *request;
     let connection = cluster.connect_node(member.node_id)?;
@@ -280,7 +309,7 @@ async fn list_member(
         floor_votes = try_join_all(groups.iter().map(async |&(group_id, group_epoch)| {
             let header = VoteHeader { group_id, group_epoch, volume_id, attach_epoch };
             let vote = cluster.request_vote(&connection, member, &RaiseFloor { header }).await?;
-            Ok::<_, CallError>((group_id, VoterPosition::from_vote(member, &vote)))
+            Ok::<_, CallError>((header, VoterPosition::from_vote(member, &vote)))
         }))
         .await?;
     }

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use qblock_protocol::{BLOCK_BYTES, LayerId, STRIPE_BYTES, Snapshot, VolumeEntry, guard};
-use qblock_quorum::{QuorumError, ReadTarget};
+use qblock_quorum::{QuorumError, ReadTarget, WitnessPolicy};
 
 use super::Reader;
 use crate::block_range::{get_block_offset, get_touched_indexes};
@@ -84,7 +84,9 @@ impl Reader<'_> {
         range: &Range<u64>,
     ) -> Result<ChangeList, QuorumError> {
         let stripe_indexes = get_touched_indexes(range, STRIPE_BYTES);
-        let candidates = self.list_volume(stripe_indexes.clone(), Some(base_layer_id)).await?;
+        let candidates = self
+            .list_volume(stripe_indexes.clone(), Some(base_layer_id), WitnessPolicy::IfResponsive)
+            .await?;
         let mut changed_ranges = Vec::<Range<u64>>::new();
         for offset in candidates.iter_stripes().flatten().map(get_block_offset) {
             match changed_ranges.last_mut() {

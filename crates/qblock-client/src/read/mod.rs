@@ -22,6 +22,7 @@ use qblock_quorum::{QuorumError, ReadTarget};
 use smallvec::SmallVec;
 
 pub(crate) use self::cache::ReadCache;
+pub(crate) use self::candidates::Candidates;
 pub use self::changes::ChangeExtent;
 pub(crate) use self::changes::{ChangeList, iter_earlier_snapshots};
 pub use self::extents::Extent;

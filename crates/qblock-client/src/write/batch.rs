@@ -232,7 +232,15 @@ impl VolumeState {
     ) -> Result<CommittedWrite, VolumeError> {
         let plan_write = async |needs_all_bases| {
             let (attachment, drain_guard) = self.acquire_attachment(stamps).await?;
-            let mut stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
+            let mut stripes = match self.plan_stripes(&attachment, edits, needs_all_bases).await {
+                Err(VolumeError::Quorum(error @ QuorumError::UncomparedReboot { .. })) => {
+                    drop(drain_guard);
+                    // Boxed to keep the future of the common case small.
+                    Box::pin(self.renew_after_reboot(&error)).await;
+                    return Err(error.into());
+                }
+                result => result?,
+            };
             if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
                 self.check_pool_quota(&stripes).await?;
             }

@@ -202,11 +202,10 @@ impl LargeDiscard {
         range: &Range<u64>,
         skipped_indexes: &BTreeSet<StripeIndex>,
     ) -> Result<(), VolumeError> {
-        let reader = Reader::new(&self.volume.context, self.volume.volume_id, ReadTarget::Head);
         let mut stripe_indexes = get_touched_indexes(range, STRIPE_BYTES);
         let mut result = Ok(());
         while result.is_ok() && !stripe_indexes.is_empty() {
-            let candidates = reader.list_candidates(stripe_indexes.clone()).await?;
+            let candidates = self.volume.list_discard_candidates(stripe_indexes.clone()).await?;
             stripe_indexes.start = candidates.end_index;
             let mut parts = candidates.iter_stripes().filter_map(|block_indexes| {
                 let start = get_block_offset(*block_indexes.first()?).max(range.start);

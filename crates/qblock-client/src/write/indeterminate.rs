@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::BlockError;
-use qblock_protocol::{BLOCK_BYTES, Ballot, BlockIndex, BlockKey};
+use qblock_protocol::{BLOCK_BYTES, Ballot, BlockIndex, BlockKey, guard};
 use qblock_quorum::{QuorumError, WitnessPolicy};
 
 use super::plan::BlockWrite;
@@ -46,13 +46,10 @@ impl VolumeState {
         let is_unresolved =
             || self.unresolved_writes.borrow().get(&key.block_index) == Some(&(key, ballot));
         let mut backoff = self.context.create_backoff(self.context.compute_deadline());
-        // Reads wait for this too. A write then obtains a certificate of its own (R20).
-        let policy = WitnessPolicy::IfResponsive;
         // A later attach epoch follows an unclean detach, after which every read is stable.
         while is_unresolved()
             && self.is_epoch_current(ballot.attach_epoch)
-            && let Err(error) =
-                self.context.cluster.resolve_with_policy(key, ballot, None, policy).await
+            && let Err(error) = self.resolve_above_lost_votes(key, ballot).await
         {
             // No member may hold the key, and an absence floor then replaces its rows (R16).
             if let QuorumError::Refused { source, .. } = error
@@ -70,5 +67,31 @@ impl VolumeState {
             self.context.versions.borrow_mut().remove_entry(stripe_key);
         }
         Ok(())
+    }
+
+    /// Makes one attempt. Like a write, it takes a sequence that follows its voters' boots, and so
+    /// outranks a read without witnesses that has committed the write before a restore (R20).
+    async fn resolve_above_lost_votes(
+        &self,
+        key: BlockKey,
+        ballot: Ballot,
+    ) -> Result<(), QuorumError> {
+        let cluster = &self.context.cluster;
+        let known_boot_count = cluster.get_known_boot_count();
+        let attachment = self.get_attachment().filter(|_| guard!("R20.resolution-follows-boot"));
+        let lower_bound =
+            attachment.map_or(ballot, |it| it.allocate_version().to_ballot().max(ballot));
+        // Reads wait for this too. A write then obtains a certificate of its own.
+        cluster.resolve_with_policy(key, lower_bound, None, WitnessPolicy::IfResponsive).await?;
+        let context =
+            cluster.create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
+        match context
+            .group
+            .iter_voters()
+            .any(|it| cluster.has_later_boot(it.node_id, known_boot_count))
+        {
+            true => Err(QuorumError::Undecided(key)),
+            false => Ok(()),
+        }
     }
 }

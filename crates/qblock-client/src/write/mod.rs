@@ -26,6 +26,7 @@ mod shared_stripes;
 mod slot_release;
 mod space_wait;
 mod third_member;
+mod unchanged_blocks;
 mod version_cache;
 mod voter_call;
 

@@ -85,6 +85,11 @@ impl VolumeState {
         needs_all_bases: bool,
     ) -> Result<StripeWrite, QuorumError> {
         let stripe_key = StripeKey::new(self.volume_id, attachment.epoch, edits[0].block_index);
+        let has_zeros = edits.iter().any(|edit| edit.is_zero);
+        let stripe_index = edits[0].block_index.to_stripe_index();
+        let unclean_reads = has_zeros.then(|| self.begin_unclean_reads(stripe_index)).flatten();
+        let check_ancestors = || has_zeros && attachment.has_parent && self.has_unclean_ancestor();
+        let had_unclean_ancestor = check_ancestors();
         let mut plans =
             self.create_plans(edits, self.context.versions.borrow_mut().get_entry(stripe_key));
         // The reads are boxed to keep the future of the common case small.
@@ -114,13 +119,18 @@ impl VolumeState {
 
         let mut previous_blocks = previous_blocks.into_iter();
         let version = attachment.allocate_version();
+        let is_parent_final = !had_unclean_ancestor && !check_ancestors();
         let blocks = plans.iter().filter_map(|plan| {
             let (block_index, layer_id) = (plan.edit.block_index, attachment.layer_id);
             let key = BlockKey { volume_id: self.volume_id, block_index, layer_id };
             let previous = plan.get_required_pages().and_then(|_| previous_blocks.next());
-            plan.build_write(key, version, previous)
+            plan.build_write(key, version, previous, is_parent_final)
         });
-        Ok(blocks.collect())
+        let blocks: StripeWrite = blocks.collect();
+        if let Some(reads) = unclean_reads.filter(|_| blocks.len() < plans.len()) {
+            Box::pin(self.check_unclean_reads(&reads)).await?;
+        }
+        Ok(blocks)
     }
 
     /// Returns whether `edits` write every byte of the block. The volume can end within it.
@@ -254,12 +264,14 @@ impl BlockPlan<'_> {
         }
     }
 
-    /// `previous` is the result of reading the required pages. Returns `None` for zeros over zeros.
+    /// `previous` is the result of reading the required pages. Returns `None` for zeros over zeros,
+    /// unless they are inherited and not `is_parent_final`.
     fn build_write(
         &self,
         key: BlockKey,
         version: Version,
         previous: Option<BlockData>,
+        is_parent_final: bool,
     ) -> Option<BlockWrite> {
         let BlockEdit { changed, covered, is_zero, .. } = *self.edit;
         let (is_range_zero, previous) = match previous {
@@ -270,7 +282,8 @@ impl BlockPlan<'_> {
                 (covered != PageMask::ALL && (pages.mask() & changed).is_empty(), pages)
             }
         };
-        if is_zero && is_range_zero {
+        let is_final = is_parent_final || self.base != Some(Base::Inherited { layer_id: None });
+        if is_zero && is_range_zero && is_final {
             return None;
         }
         let selection = if self.patched_version.is_some() { changed } else { PageMask::ALL };

@@ -84,6 +84,9 @@ impl From<VolumeError> for Failure {
             VolumeError::Fenced { .. } | VolumeError::Quorum(QuorumError::StateChanged) => {
                 Self::Outdated(error)
             }
+            VolumeError::Quorum(error @ QuorumError::UncomparedReboot { .. }) => {
+                Self::NoQuorum(error)
+            }
             _ => Self::Final(error),
         }
     }

@@ -23,8 +23,8 @@ impl VolumeState {
         &self,
         range: &mut Range<u64>,
     ) -> Result<Vec<Vec<BlockIndex>>, QuorumError> {
-        let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
-        let candidates = reader.list_candidates(get_touched_indexes(range, STRIPE_BYTES)).await?;
+        let candidates =
+            self.list_discard_candidates(get_touched_indexes(range, STRIPE_BYTES)).await?;
         let stripes = Vec::from_iter(candidates.iter_stripes().filter_map(|mut block_indexes| {
             block_indexes.retain(|&index| range.contains(&get_block_offset(index)));
             (!block_indexes.is_empty()).then_some(block_indexes)

@@ -6,7 +6,7 @@ use qblock_protocol::message::control::{
     AddBlockLoss, Administer, AttachWriter, ChangeRefusal, ChangeRequest, ControlError,
     DecidedChange, Detach, Hold, HolderAction, NodeDescription, ReportClaims,
 };
-use qblock_protocol::message::position::WitnessIds;
+use qblock_protocol::message::position::{RecordPosition, WitnessIds};
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
     AttachEpoch, ClaimId, ClusterState, ClusterVersion, GroupEpoch, GroupId, HistoryId,
@@ -30,6 +30,7 @@ pub(crate) enum Command {
     },
     SetLiveness(Vec<(Member, Liveness)>),
     SetWitnessLists(Vec<(NodeId, WitnessIds)>),
+    RecordPosition(RecordPosition),
     /// The `boot_id` of the process that runs each node.
     RecordBoots(Vec<(NodeId, u32)>),
     PlaceGroups(Vec<[NodeId; REPLICA_COUNT]>),

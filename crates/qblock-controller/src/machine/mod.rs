@@ -104,6 +104,7 @@ impl StateMachine {
             }
             Command::SetLiveness(changes) => self.set_liveness(changes),
             Command::SetWitnessLists(lists) => self.set_witness_lists(lists),
+            Command::RecordPosition(request) => self.record_position(request),
             Command::RecordBoots(boot_ids) => {
                 self.boot_ids.extend(boot_ids);
             }

@@ -264,6 +264,7 @@ impl StateMachine {
             configured_quota_bytes: None,
             witness_ids: Default::default(),
             witness_revision: Revision::ZERO,
+            position: None,
         }
     }
 

@@ -18,6 +18,7 @@ mod node;
 mod node_processes;
 mod omitted_volumes;
 mod pool;
+mod positions;
 mod process;
 mod rates;
 mod replica;
@@ -135,6 +136,7 @@ impl Service {
             .add_leader_route(Leader::handle_restore_state)
             .add_leader_route(Leader::handle_register_node)
             .add_leader_route(Leader::handle_heartbeat)
+            .add_leader_route(Leader::handle_record_position)
             .add_leader_route(Leader::handle_list_candidates)
             .add_leader_route(Leader::handle_begin_changes)
             .add_leader_route(Leader::handle_record_outcomes)

@@ -64,6 +64,7 @@ fn convert_node(node: NodeEntry) -> live::NodeEntry {
         configured_quota_bytes: node.configured_quota_bytes,
         witness_ids: Default::default(),
         witness_revision: live::Revision::ZERO,
+        position: None,
     }
 }
 

@@ -4,9 +4,12 @@ use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::position::ConfirmStart;
 use qblock_protocol::{GroupEntry, Member, Revision, guard};
 use qblock_store::{Recovery, RecoveryOutcome};
+use tokio::time::timeout;
 
 use super::identity::check_witness;
+use super::leader_position::check_leader_position;
 use super::metadata::MetadataChange;
+use super::uncompared_reboot::{clear_uncompared_reboot, record_uncompared_reboot};
 use crate::NodeError;
 use crate::identity::IdentityEvent;
 use crate::position_files::RuntimePosition;
@@ -57,12 +60,22 @@ pub(crate) fn confirm_for_operator(replica: &Replica) -> bool {
     true
 }
 
-/// Records that the node has merged a state which the leader read after this start.
-pub(crate) fn handle_leader_state(replica: &Replica, revision: Revision) {
-    if revision > Revision::ZERO && replica.cluster.state().revision() >= revision {
-        replica.identity.has_leader_state.set(true);
-        update_confirmation(replica);
+/// Records that the node has merged a state which the leader read after this start. It counts
+/// once it is durable, because a later process that inherits the confirmation needs its fences.
+pub(crate) async fn handle_leader_state(replica: &Replica, revision: Revision) {
+    if revision == Revision::ZERO || replica.cluster.state().revision() < revision {
+        return;
     }
+    check_leader_position(replica);
+    let identity = &replica.identity;
+    if !identity.has_leader_state.get() && !identity.is_confirmed() {
+        record_uncompared_reboot(replica);
+        // A hung disk must not stop the heartbeats that report it. The next one tries again.
+        let interval = replica.config.membership.heartbeat_interval;
+        let result = timeout(interval, replica.log.wait_until_metadata_durable()).await;
+        identity.has_leader_state.set(result.is_ok());
+    }
+    update_confirmation(replica);
 }
 
 /// Confirms the start if the replies so far suffice.
@@ -75,6 +88,11 @@ pub(super) fn update_confirmation(replica: &Replica) {
         } else if have_witnesses_replied(replica, member) {
             confirm_start(replica, member, "its witnesses");
         }
+    }
+    if replica.journal.metadata().has_uncompared_reboot
+        && have_all_partners_replied(replica, member)
+    {
+        clear_uncompared_reboot(replica);
     }
     if identity.is_confirmed() && replica.journal.metadata().has_uncertified_votes {
         replica.journal.append_metadata(MetadataChange::SetUncertifiedVotes(false));

@@ -1,12 +1,14 @@
 //! Starts and ends the node's incarnations (R9).
 
+use qblock_protocol::message::position::is_position_lost;
 use qblock_protocol::message::session::{Hello, HelloReply, LogPosition, Witness};
 use qblock_protocol::{Member, guard};
 use qblock_rpc::ServerConnection;
 use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
 
 use super::adoption::BootEntries;
-use super::metadata::{MetadataChange, Registration, is_position_lost};
+use super::metadata::{MetadataChange, Registration};
+use super::uncompared_reboot::restore_uncompared_reboot;
 use crate::NodeError;
 use crate::identity::IdentityEvent;
 use crate::replica::Replica;
@@ -54,6 +56,7 @@ pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Resul
     if replica.journal.metadata().has_uncertified_votes {
         identity.boot_entries.replace(BootEntries::from_state(&replica.cluster.state()));
     }
+    restore_uncompared_reboot(replica);
     let previous_boot = replica.journal.metadata().boots.last().copied().unwrap_or_default();
     identity.boot.set(LogPosition {
         boot_count: previous_boot.boot_count + 1,

@@ -24,6 +24,9 @@ pub(crate) struct Metadata {
     /// Set if the log can have cast votes whose positions no other node has stored. A partner's reply
     /// then counts only after the node has adopted its latest records.
     pub(crate) has_uncertified_votes: bool,
+    /// Set before witnesses may confirm a start, until every partner has compared it or a later one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) has_uncompared_reboot: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,7 @@ pub(crate) enum MetadataChange {
     SetUncertifiedVotes(bool),
     /// An incarnation that has ended can have lost later positions than these.
     ClearPositions,
+    SetUncomparedReboot(bool),
 }
 
 impl Metadata {
@@ -75,6 +79,7 @@ impl Metadata {
             }
             MetadataChange::ClearPositions => self.positions.clear(),
             MetadataChange::SetUncertifiedVotes(value) => self.has_uncertified_votes = value,
+            MetadataChange::SetUncomparedReboot(value) => self.has_uncompared_reboot = value,
             MetadataChange::SetDecisions(decisions) => self.decisions.extend(decisions),
             MetadataChange::RemoveDecisions(group_ids) => {
                 for group_id in group_ids {
@@ -85,26 +90,11 @@ impl Metadata {
     }
 }
 
-/// Returns whether a log with `boots` lacks entries that were once durable up to `position`.
-pub(super) fn is_position_lost(
-    boots: &[LogPosition],
-    position: LogPosition,
-    durable_sequence: u64,
-) -> bool {
-    let mut end_sequence = durable_sequence;
-    for boot in boots.iter().rev() {
-        if position.boot_count >= boot.boot_count {
-            return (position.boot_count, position.boot_id) != (boot.boot_count, boot.boot_id)
-                || position.sequence > end_sequence;
-        }
-        end_sequence = end_sequence.min(boot.sequence);
-    }
-    position.sequence > end_sequence
-}
-
 #[cfg(test)]
 mod tests {
-    use super::{LogPosition, Metadata, MetadataChange, is_position_lost};
+    use qblock_protocol::message::position::is_position_lost;
+
+    use super::{LogPosition, Metadata, MetadataChange};
 
     #[test]
     fn reports_position_as_lost_only_outside_the_boot_history() {

@@ -5,12 +5,14 @@ mod config;
 mod confirmation;
 mod history;
 mod identity;
+mod leader_position;
 mod metadata;
 mod positions;
 mod probe;
 mod removal;
 mod reports;
 mod source_positions;
+mod uncompared_reboot;
 mod unverified_copies;
 
 use std::rc::Rc;
@@ -66,6 +68,8 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(replica, positions::handle_report_position))
         .route(bind_handler(replica, source_positions::handle_fetch_position))
         .route(bind_handler(replica, confirmation::handle_confirm_start))
+        .route(bind_handler(replica, leader_position::handle_store_on_leader))
+        .route(bind_handler(replica, uncompared_reboot::handle_check_reboot))
 }
 
 /// Repeats a call whose request or reply may have been lost. Returns `None` if the call fails.

@@ -3,11 +3,10 @@
 use futures::future::join;
 use qblock_protocol::guard;
 use qblock_protocol::message::position::{
-    PositionReceipt, ReportPosition, StorePositions, StoredPosition,
+    PositionReceipt, ReportPosition, StorePositions, StoredPosition, is_position_lost,
 };
 use qblock_protocol::message::session::Witness;
 
-use super::metadata::is_position_lost;
 use crate::replica::Replica;
 
 pub(super) fn is_same_boot(first: Witness, second: Witness) -> bool {

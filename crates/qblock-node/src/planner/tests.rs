@@ -66,6 +66,7 @@ impl Fixture {
             configured_quota_bytes: None,
             witness_ids: Default::default(),
             witness_revision: Revision::ZERO,
+            position: None,
             revision,
             node_id: create_member(index).node_id,
             incarnation: create_member(index).incarnation,

@@ -7,14 +7,19 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use super::block::{VoteError, VoteHeader};
+use super::control::ControlReply;
 use super::session::{LogPosition, Witness};
-use crate::{HistoryId, NodeId, Revision, StateUpdate, define_methods};
+use crate::{AttachEpoch, HistoryId, NodeId, Revision, StateUpdate, define_methods};
 
 define_methods! {
     270: StorePositions => Vec<bool>, [Admin, Node, Gateway];
     271: ReportPosition => Option<PositionReceipt>, [Node];
     272: ConfirmStart => bool, [Admin];
     273: FetchPosition => Option<ReportPosition>, [Node];
+    274: StoreOnLeader => LeaderOutcome, [Admin, Node, Gateway];
+    275: RecordPosition => ControlReply<Option<Witness>>, [Admin, Node, Gateway];
+    276: CheckReboot => Result<bool, VoteError>, [Admin, Gateway];
     277: StoreOnWitnesses => bool, [Admin, Node, Gateway];
 }
 
@@ -90,6 +95,42 @@ pub struct StoreOnWitnesses {
     pub witness: Witness,
 }
 
+/// Asks a voter to store its own position with the controllers, because its witnesses are silent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StoreOnLeader {
+    pub witness: Witness,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LeaderOutcome {
+    Stored,
+    /// The position is not of the voter's present boot, or that boot has lost a recorded position.
+    Refused,
+    /// No leader replies to the voter. The sender may try with `boots`, the voter's latest starts.
+    NoLeader {
+        boots: Vec<LogPosition>,
+    },
+}
+
+/// Asks the leader to put `witness` into that node's entry, unless `boots` lacks the position there.
+/// The reply is the entry's committed position; `None` for another history or an unknown node, and
+/// between a rebuild and the node's next witness list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordPosition {
+    pub history_id: Option<HistoryId>,
+    pub witness: Witness,
+    /// As in [`ReportPosition`].
+    pub boots: Vec<LogPosition>,
+}
+
+/// Asks a voter whether it has rebooted since `unclean_epoch` ended, and a member of the group has
+/// yet to compare its log. It can then have lost a vote that outranks the ballots after that epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CheckReboot {
+    pub header: VoteHeader,
+    pub unclean_epoch: AttachEpoch,
+}
+
 /// Sent by a node to its partners and witnesses. The receiver replaces its stored position of the
 /// sender only if `boots` contains that. A node without an incarnation replies `None`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,4 +170,21 @@ pub struct PositionReceipt {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ConfirmStart {
     pub boot_id: u32,
+}
+
+/// Returns whether a log with `boots` lacks entries that were once durable up to `position`.
+pub fn is_position_lost(
+    boots: &[LogPosition],
+    position: LogPosition,
+    durable_sequence: u64,
+) -> bool {
+    let mut end_sequence = durable_sequence;
+    for boot in boots.iter().rev() {
+        if position.boot_count >= boot.boot_count {
+            return (position.boot_count, position.boot_id) != (boot.boot_count, boot.boot_id)
+                || position.sequence > end_sequence;
+        }
+        end_sequence = end_sequence.min(boot.sequence);
+    }
+    position.sequence > end_sequence
 }

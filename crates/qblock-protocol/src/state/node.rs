@@ -1,8 +1,10 @@
 //! A node's entry in the cluster map.
 
+use qblock_encoding::is_default;
 use serde::{Deserialize, Serialize};
 
 use crate::message::position::WitnessIds;
+use crate::message::session::Witness;
 use crate::{Incarnation, Member, NodeId, Revision};
 
 /// What the operator has requested for a node.
@@ -51,6 +53,9 @@ pub struct NodeEntry {
     /// Revision of the last entry with the previous `witness_ids`. For the first list since a rebuild,
     /// it is the revision that set that list.
     pub witness_revision: Revision,
+    /// The latest log position that a read has stored here, because the witnesses were silent (R20).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub position: Option<Witness>,
 }
 
 impl NodeEntry {
@@ -69,6 +74,11 @@ impl NodeEntry {
     /// can have found an earlier list than the one under which the node has voted.
     pub fn has_current_witnesses(&self, revision: Revision) -> bool {
         self.witness_revision.count_rebuilds() == revision.count_rebuilds()
+    }
+
+    /// Ignores a position from before the last rebuild, which can belong to an earlier history.
+    pub fn get_position(&self, revision: Revision) -> Option<Witness> {
+        self.position.filter(|_| self.has_current_witnesses(revision))
     }
 
     /// Returns whether a listed witness counts for the confirmation of a start, if the node last reported

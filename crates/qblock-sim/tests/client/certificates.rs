@@ -31,6 +31,8 @@ use crate::write_back::raise_credit_window;
 
 mod changes;
 mod incomplete;
+mod leader;
+mod unchanged_blocks;
 
 /// Shorter than any timeout after which a client continues without a reply.
 const HOLD_DURATION: Duration = Duration::from_millis(500);

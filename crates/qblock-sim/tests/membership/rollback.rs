@@ -384,7 +384,8 @@ fn keeps_write_in_flight_during_resolution_without_witnesses_and_restore() {
         let resolve_and_restore = async {
             let get_entry = || cluster.get_node(&holder).unwrap().list_entries(GROUP_ID)[0];
             wait_until_true(|| !get_entry().1.is_committed).await;
-            let mut names = cluster.list_node_names();
+            // A leader would store the positions, and expose the restore.
+            let mut names = cluster.list_process_names();
             names.retain(|name| ![&subject, &third].contains(&name));
             let names = Vec::from_iter(names.iter().map(String::as_str));
             let partition = network.add_partition(&["resolver", &subject, &third], &names);

@@ -77,7 +77,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
     change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
-    position: StorePositions, ReportPosition, ConfirmStart, FetchPosition, StoreOnWitnesses;
+    position: StorePositions, ReportPosition, ConfirmStart, FetchPosition;
+    position: StoreOnLeader, RecordPosition, CheckReboot, StoreOnWitnesses;
     relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;
     link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus, ListConnectedGateways;
     traffic: ReportCompletedRequests, ListRequestRates, ListRepairedBytes;

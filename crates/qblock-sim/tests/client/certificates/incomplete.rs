@@ -12,8 +12,7 @@ use tokio::time::sleep;
 
 use super::{Fixture, assert_pending, run_fixture};
 use crate::support::{
-    BLOCK, STRIPE, TIMEOUT, assert_content, create_config, generate_data, get_head_key, open_as,
-    write_data,
+    BLOCK, STRIPE, TIMEOUT, assert_content, create_config, generate_data, open_as, write_data,
 };
 
 impl Fixture<'_> {
@@ -27,7 +26,7 @@ impl Fixture<'_> {
     }
 
     /// Drops the accepts of the client `first` to every node except `name`.
-    fn limit_accepts(&self, name: &str) -> RuleId {
+    pub(super) fn limit_accepts(&self, name: &str) -> RuleId {
         let name = name.to_owned();
         self.cluster.network().add_rule(RuleAction::Drop, move |message| {
             message.is_from("first") && message.is_request::<Accept>() && !message.is_to(&name)
@@ -49,14 +48,14 @@ impl Fixture<'_> {
     }
 
     /// Reads the block at `offset` from the two members that were not restored.
-    async fn read_without_restored_voter(&self, offset: u64) -> Vec<u8> {
+    pub(super) async fn read_without_restored_voter(&self, offset: u64) -> Vec<u8> {
         self.cluster.kill_process(&self.voters[0]);
         self.cluster.start_process(&self.third);
         let volume = open_as(self.cluster, "third", "disk").await;
         volume.read_bytes(offset, BLOCK as usize).await.unwrap().to_vec()
     }
 
-    async fn wait_for_record(&self, name: &str, key: BlockKey) {
+    pub(super) async fn wait_for_record(&self, name: &str, key: BlockKey) {
         wait_until(TIMEOUT, || {
             let state = self.cluster.get_node(name).unwrap().store().get_state(key);
             state.map(drop).ok_or(format!("{name} lacks key={key}"))
@@ -87,33 +86,6 @@ fn keeps_write_that_restored_voter_accepts_below_its_lost_promise() {
 
         let content = fixture.read_without_restored_voter(0).await;
         assert!(content == data, "the acknowledged write is lost");
-    });
-}
-
-/// An open bug: zeros over zeros send no accept. See `journal/reads-without-witnesses.md`.
-#[test]
-#[should_panic(expected = "the acknowledged discard is lost")]
-fn keeps_unchanged_discard_after_restore_has_hidden_dead_write() {
-    run_fixture(async |fixture @ Fixture { cluster, volume, third, .. }| {
-        fixture.stop_background_resolution();
-        fixture.limit_accepts(third);
-        tokio::select! {
-            () = fixture.wait_for_record(third, get_head_key(cluster, volume, STRIPE)) => {}
-            _ = write_data(volume, STRIPE, BLOCK, 2) => panic!("the write has ended"),
-        }
-        fixture.isolate_processes(&["first"]);
-        cluster.end_attachment("disk").await;
-        let writer = open_as(cluster, "writer", "disk").await;
-        write_data(&writer, 2 * STRIPE, BLOCK, 3).await;
-        let (reader, dead_data) =
-            (open_as(cluster, "second", "disk").await, generate_data(2, BLOCK));
-        assert_content(&reader, 2 * STRIPE, &generate_data(3, BLOCK)).await;
-        fixture.read_and_restore_voter(assert_content(&reader, STRIPE, &dead_data)).await;
-
-        writer.discard(STRIPE, BLOCK).await.unwrap();
-
-        let content = fixture.read_without_restored_voter(STRIPE).await;
-        assert!(content == [0; BLOCK as usize], "the acknowledged discard is lost");
     });
 }
 
