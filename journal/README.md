@@ -20,6 +20,8 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 
 - [certificates](certificates.md): A decision needs three votes, or two with stored positions (R20).
 - [reads-without-witnesses](reads-without-witnesses.md): What a read may do while the witnesses are unreachable.
+- [positions-on-leader](positions-on-leader.md): The controllers store a position that silent witnesses cannot.
+- [unchanged-blocks](unchanged-blocks.md): How a discard that sends no accept survives a restore.
 - [outcome-of-a-change](outcome-of-a-change.md): Which abort of a replica set change needs no witnesses, and the window in which reads wait.
 - [confirming-a-start](confirming-a-start.md): When a restarted or rebooted node may vote (R9).
 - [rollback-witnesses](rollback-witnesses.md): A timed wait for gateways and partners that hold a node's position. **Replaced** by [confirming-a-start](confirming-a-start.md) and [certificates](certificates.md).

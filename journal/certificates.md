@@ -64,7 +64,7 @@ The model refuted the first two guesses:
 - "Only what the read returned is undone." If the read ran a prepare, its second phase can outrank a write that was in flight, and which the restored A then acknowledges. Nothing that had a complete certificate before the restore is lost.
 
 No protocol can avoid the undone read. After the restore, A, the third member and the witnesses hold the same bytes as after a plain reboot without any read. That reboot must not wait for a dead node, and the read must not wait for the witnesses.
-[A later rule](reads-without-witnesses.md) saves the write in flight; that page also has two cases that remain open.
+[A later rule](reads-without-witnesses.md) saves the write in flight, and [the leader](positions-on-leader.md) now stands in for silent witnesses.
 
 ## Cost
 

@@ -14,6 +14,7 @@ the read can be undone. That follows from promise 3. This page is about the writ
 
 A resolver's ballot is a later round of a ballot that it has seen for that key. A promise that a restore has lost is older than the boot that follows, so a sequence that is allocated after that boot is above it.
 Three votes need no rule: C has then accepted the write before its promise, so the prepare has found it. Nor does a later attach epoch, because witnesses confirm A only once it has the leader's fences.
+A review found that it had them only in memory, and that a killed process passed on its confirmation without them. They must now be durable first; no test shows that race.
 That last step is reasoning; the model has one attach epoch.
 
 Each vote costs a comparison of its boot, and each write a copy of a counter. A write with two votes takes one more round if a voter has restarted during it.
@@ -30,14 +31,9 @@ A staged write has seen the boots of two voters before its first accept, so a ne
 With the rule, `weak_resolver` has no violation in 6.8 million states, and `weak_reader` none in 5.8 million. The other lines of `output.txt` precede the rule.
 The simulator test is `certificates::incomplete::keeps_write_that_restored_voter_accepts_below_its_lost_promise`, with the mutant `R20.ballot-follows-boot`.
 
-## A discard that changes nothing: open
+## A discard that changes nothing: fixed
 
-Zeros over zeros send no accept, so they have no ballot to renew. Only C holds a dead gateway's write, and another gateway's read commits it on A and C. After the restore, A and B report an unwritten block,
-and the writer acknowledges its discard. C then returns with the dead write. A gateway that has seen A's lost vote exposes the restore itself, so the read and the discard must use different gateway processes.
-
-A tombstone would fix a small discard, but a discard of a whole volume cannot store one for every unwritten block. The matching rule is a new *attach epoch* after the boot, whose floors outrank the read.
-A node would have to tell the writer that its epoch precedes an uncompared reboot, and the renewal makes the writes in flight indeterminate. This was neither modelled nor built, and the loss is not known to be unavoidable.
-`keeps_unchanged_discard_after_restore_has_hidden_dead_write` is an expected failure.
+Zeros over zeros send no accept, so they have no ballot to renew. [Their rule](unchanged-blocks.md) renews the attach epoch instead.
 
 ## The abort of a change: fixed
 
