@@ -21,7 +21,7 @@ The hidden record is always a write that never completed. So the rule applies on
 | A dead writer's, in an ancestor | The writer cannot end that volume's epoch. It stores a tombstone, and a large discard waits for the silent member or its replacement |
 | The writer's own | Its resolution takes a new sequence that follows the voters' boots, as a write does |
 
-The answer can follow the reads, because it covers all earlier boots of that incarnation. A node keeps one bit in its journal, so that a later process still knows of the reboot; the marks come from its stored state.
+The answer can follow the reads, because it covers all earlier boots of that incarnation. A node keeps one bit in its journal, so that a later process still knows of the reboot; the epochs come from its stored state.
 The renewal drains the running writes, so none becomes indeterminate. It happens once per volume and reboot.
 
 | Rejected by argument | Why |
@@ -30,6 +30,9 @@ The renewal drains the running writes, so none becomes indeterminate. It happens
 | Tombstones | A discard of a whole volume cannot store one per unwritten block, and a full cluster must still discard |
 | Floors above the ballots of resolutions | A floor is safe without a prepare only because the partner's fence is its promise. A higher one could outrank a complete certificate of B and C |
 | The gateway renews whenever a voter's boot is new to it | A new gateway knows no boot, so it would renew once per node, and need a leader for each |
+
+A flatten had the same gap, found by a review of the ballot rule. A read gives up an interrupted flatten's copy, and the restore hides that. The next flatten finds the copy on A and B, and drops the parent.
+It holds no attach epoch to renew, so it asks the same question after each stripe, and waits.
 
 **Wrong guess.** The first sketch took any later attach epoch as enough. After a clean end, the floors of the earlier epoch still count as stable, and the read's ballot is above them.
 

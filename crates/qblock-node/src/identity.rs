@@ -101,8 +101,8 @@ pub(crate) struct Identity {
     pub boot_entries: RefCell<BootEntries>,
     /// Whether the node has merged a state that the leader read after this start.
     pub has_leader_state: Cell<bool>,
-    /// The unclean marks at the latest reboot, until every partner has compared this start.
-    pub reboot_unclean_epochs: RefCell<BTreeMap<VolumeId, AttachEpoch>>,
+    /// The attach epochs at the latest reboot, until every partner has compared this start.
+    pub reboot_attach_epochs: RefCell<BTreeMap<VolumeId, AttachEpoch>>,
     /// The latest witness that arrived while the node had no incarnation.
     pub early_witness: Cell<Option<Witness>>,
     pub early_callers: EarlyCallers,
@@ -117,7 +117,7 @@ impl Identity {
             boot: Cell::default(),
             boot_entries: RefCell::default(),
             has_leader_state: Cell::default(),
-            reboot_unclean_epochs: RefCell::default(),
+            reboot_attach_epochs: RefCell::default(),
             early_witness: Cell::default(),
             early_callers: EarlyCallers::default(),
         }

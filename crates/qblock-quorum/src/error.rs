@@ -70,11 +70,14 @@ impl Cluster {
         let (CertificateError::Failed { voter_id, .. }
         | CertificateError::Refused { voter_id, .. }
         | CertificateError::LaterBoot { voter_id }) = source;
-        let node_names = Box::new([source.holder_id(), voter_id].map(|node_id| {
-            let name = self.state().get_node(node_id).map(|node| node.name.clone());
-            name.unwrap_or_else(|| format!("node_id={node_id}"))
-        }));
+        let node_names =
+            Box::new([source.holder_id(), voter_id].map(|id| self.format_node_name(id)));
         QuorumError::Uncertified { group_id, node_names, source }
+    }
+
+    pub(crate) fn format_node_name(&self, node_id: NodeId) -> String {
+        let name = self.state().get_node(node_id).map(|node| node.name.clone());
+        name.unwrap_or_else(|| format!("node_id={node_id}"))
     }
 }
 
@@ -94,12 +97,12 @@ pub enum QuorumError {
         source: CertificateError,
     },
     #[error(
-        "node_id={voter_id} has rebooted while another member of group_id={} is silent, so a discard \
-         cannot rely on its records of volume_id={}; start that member or a majority of the controllers",
+        "node {voter_name:?} has rebooted while another member of group_id={} is silent, so a discard or \
+         flatten cannot rely on its records of volume_id={}; start or replace that member",
         header.group_id,
         header.volume_id
     )]
-    UncomparedReboot { header: VoteHeader, voter_id: NodeId },
+    UncomparedReboot { header: VoteHeader, voter_name: String },
     /// Every node refuses this process's role, so a repetition cannot succeed.
     #[error("{0}; use the credentials of an administrator or a gateway")]
     Denied(Refusal),

@@ -30,7 +30,10 @@ impl Cluster {
             };
             match call.await {
                 Ok(false) => Ok(()),
-                Ok(true) => Err(QuorumError::UncomparedReboot { header, voter_id }),
+                Ok(true) => Err(QuorumError::UncomparedReboot {
+                    header,
+                    voter_name: self.format_node_name(voter_id),
+                }),
                 Err(source) if source.is_unknown_method() => Ok(()),
                 Err(source) => Err(QuorumError::NoQuorum { group_id, source }),
             }

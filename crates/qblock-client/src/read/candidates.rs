@@ -249,8 +249,7 @@ impl Listing<'_> {
         let policy = self.witness_policy;
         let certify_group = async |FloorVotes { header, unclean_epoch, voters }| {
             let result = cluster.certify_votes(&voters, policy).await;
-            result
-                .map_err(|source| cluster.create_uncertified_error(header.group_id, source))?;
+            result.map_err(|source| cluster.create_uncertified_error(header.group_id, source))?;
             if policy == WitnessPolicy::Required && guard!("R20.unlisted-blocks") {
                 let voter_ids = voters.iter().map(|voter| voter.member.node_id);
                 cluster.check_reboots(header, unclean_epoch, voter_ids).await?;

@@ -9,8 +9,8 @@ use std::rc::Rc;
 use futures::future::try_join_all;
 use qblock_protocol::message::block::{BlockQuery, Proposal};
 use qblock_protocol::{
-    BLOCK_BYTES, BlockIndex, BlockKey, Content, LayerId, PageMask, Pages, Record, RecordKind,
-    VolumeEntry, guard,
+    AttachEpoch, BLOCK_BYTES, BlockIndex, BlockKey, Content, LayerId, PageMask, Pages, Record,
+    RecordKind, VolumeEntry, guard,
 };
 use qblock_quorum::{QuorumError, ReadTarget, WitnessPolicy};
 use smallvec::{SmallVec, smallvec};
@@ -33,6 +33,8 @@ impl VolumeState {
         block_indexes: &[BlockIndex],
     ) -> Result<usize, VolumeError> {
         let copied_count = Cell::new(0);
+        let votes =
+            self.begin_checked_votes(block_indexes[0].to_stripe_index(), AttachEpoch::ZERO)?;
         let plan_write = async |_| {
             let entry = self.context.get_volume(self.volume_id)?;
             let attachment = Rc::new(Attachment::for_copy(entry.attach_epoch));
@@ -53,6 +55,11 @@ impl VolumeState {
             self.run_write(self.context.config.space_timeout, || false, plan_write).await?,
         )
         .await;
+        // A read without witnesses can have given up an earlier attempt's copy, under a ballot that a
+        // restored voter has lost. Neither a copy that is found nor a new one need outrank it (R20).
+        if guard!("R20.flatten") {
+            self.check_voters(&votes).await?;
+        }
         Ok(copied_count.get())
     }
 

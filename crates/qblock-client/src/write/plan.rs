@@ -128,7 +128,7 @@ impl VolumeState {
         });
         let blocks: StripeWrite = blocks.collect();
         if let Some(reads) = unclean_reads.filter(|_| blocks.len() < plans.len()) {
-            Box::pin(self.check_unclean_reads(&reads)).await?;
+            Box::pin(self.check_voters(&reads)).await?;
         }
         Ok(blocks)
     }

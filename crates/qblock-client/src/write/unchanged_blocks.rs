@@ -13,8 +13,8 @@ use crate::read::{Candidates, Reader};
 use crate::state_lookup::fetch_latest_state;
 use crate::volume_state::VolumeState;
 
-/// What preceded the reads on which a write of zeros to an unclean volume relies.
-pub(super) struct UncleanReads {
+/// What preceded the votes on which a write of zeros to an unclean volume, or a flatten, relies.
+pub(super) struct CheckedVotes {
     context: VoteContext,
     unclean_epoch: AttachEpoch,
     vote_count: u64,
@@ -25,26 +25,28 @@ impl VolumeState {
     pub(super) fn begin_unclean_reads(
         &self,
         stripe_index: StripeIndex,
-    ) -> Option<Box<UncleanReads>> {
-        let cluster = &self.context.cluster;
-        let context = cluster.create_vote_context(self.volume_id, stripe_index).ok()?;
-        let unclean_epoch =
-            context.volume.unclean_epoch.filter(|_| guard!("R20.unchanged-block"))?;
+    ) -> Option<Box<CheckedVotes>> {
+        let unclean_epoch = self.context.get_volume(self.volume_id).ok()?.unclean_epoch?;
+        let votes = self.begin_checked_votes(stripe_index, unclean_epoch).ok();
         // Boxed to keep the future of every write small.
-        Some(Box::new(UncleanReads {
-            context,
-            unclean_epoch,
-            vote_count: cluster.get_vote_count(),
-        }))
+        votes.filter(|_| guard!("R20.unchanged-block")).map(Box::new)
     }
 
-    /// Checks each member that has voted since `reads` began. After an error, the plan is repeated.
-    pub(super) async fn check_unclean_reads(
+    /// The later check concerns the reboots since `unclean_epoch` ended.
+    pub(super) fn begin_checked_votes(
         &self,
-        reads: &UncleanReads,
-    ) -> Result<(), QuorumError> {
-        let (cluster, &UncleanReads { ref context, unclean_epoch, vote_count }) =
-            (&self.context.cluster, reads);
+        stripe_index: StripeIndex,
+        unclean_epoch: AttachEpoch,
+    ) -> Result<CheckedVotes, QuorumError> {
+        let cluster = &self.context.cluster;
+        let context = cluster.create_vote_context(self.volume_id, stripe_index)?;
+        Ok(CheckedVotes { context, unclean_epoch, vote_count: cluster.get_vote_count() })
+    }
+
+    /// Checks each member that has voted since `votes` began. After an error, the plan is repeated.
+    pub(super) async fn check_voters(&self, votes: &CheckedVotes) -> Result<(), QuorumError> {
+        let (cluster, &CheckedVotes { ref context, unclean_epoch, vote_count }) =
+            (&self.context.cluster, votes);
         let voter_ids = context.group.iter_voters().map(|voter| voter.node_id);
         let voter_ids = voter_ids.filter(|&node_id| cluster.has_later_vote(node_id, vote_count));
         match cluster.check_reboots(context.to_header(), unclean_epoch, voter_ids).await {

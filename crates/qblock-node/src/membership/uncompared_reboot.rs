@@ -17,27 +17,26 @@ pub(super) fn record_uncompared_reboot(replica: &Replica) {
     if !replica.journal.metadata().has_uncompared_reboot {
         replica.journal.append_metadata(MetadataChange::SetUncomparedReboot(true));
     }
-    collect_unclean_epochs(replica);
+    collect_attach_epochs(replica);
 }
 
-/// A later process has the stored state, whose marks are no earlier than those at the reboot.
+/// A later process has the stored state, whose epochs are no earlier than those at the reboot.
 pub(super) fn restore_uncompared_reboot(replica: &Replica) {
     if replica.journal.metadata().has_uncompared_reboot && guard!("R20.restart-inherits-reboot") {
-        collect_unclean_epochs(replica);
+        collect_attach_epochs(replica);
     }
 }
 
 /// Call it once every partner has compared this start.
 pub(super) fn clear_uncompared_reboot(replica: &Replica) {
     replica.journal.append_metadata(MetadataChange::SetUncomparedReboot(false));
-    replica.identity.reboot_unclean_epochs.take();
+    replica.identity.reboot_attach_epochs.take();
 }
 
-/// A volume without an unclean mark has no record of a dead writer that a read could have committed.
-fn collect_unclean_epochs(replica: &Replica) {
+fn collect_attach_epochs(replica: &Replica) {
     let state = replica.cluster.state();
-    let epochs = state.iter_volumes().filter_map(|it| Some((it.volume_id, it.unclean_epoch?)));
-    replica.identity.reboot_unclean_epochs.replace(epochs.collect());
+    let epochs = state.iter_volumes().map(|it| (it.volume_id, it.attach_epoch));
+    replica.identity.reboot_attach_epochs.replace(epochs.collect());
 }
 
 pub(super) async fn handle_check_reboot(
@@ -49,6 +48,6 @@ pub(super) async fn handle_check_reboot(
     let group = replica.voter.get_voting_group(header.group_id).ok_or(VoteError::Abstained)?;
     let is_compared =
         |&member| identity.get_member() == Some(member) || identity.is_compared(member);
-    let reboot_epoch = identity.reboot_unclean_epochs.borrow().get(&header.volume_id).copied();
-    Ok(reboot_epoch >= Some(unclean_epoch) && !group.members.iter().all(is_compared))
+    let reboot_epoch = identity.reboot_attach_epochs.borrow().get(&header.volume_id).copied();
+    Ok(reboot_epoch > Some(unclean_epoch) && !group.members.iter().all(is_compared))
 }

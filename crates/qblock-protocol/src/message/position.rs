@@ -125,6 +125,7 @@ pub struct RecordPosition {
 
 /// Asks a voter whether it has rebooted since `unclean_epoch` ended, and a member of the group has
 /// yet to compare its log. It can then have lost a vote that outranks the ballots after that epoch.
+/// A flatten asks about every reboot, with epoch 0.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CheckReboot {
     pub header: VoteHeader,

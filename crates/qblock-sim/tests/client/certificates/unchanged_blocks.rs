@@ -1,14 +1,16 @@
-//! Discards that send no accept, after a read without witnesses and a restore of its voter (R20).
+//! Discards and flattens that send no accept, after a read without witnesses and a restore of its voter (R20).
 
 use std::pin::pin;
 use std::time::Duration;
 
 use qblock_client::Volume;
+use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::position::CheckReboot;
-use qblock_protocol::{Ballot, GroupId};
+use qblock_protocol::timeouts::MAX_RETRY_DELAY;
+use qblock_protocol::{Ballot, BlockKey, GroupId, LayerId};
 use qblock_quorum::WitnessPolicy;
-use qblock_sim::wait_until;
-use tokio::time::timeout;
+use qblock_sim::{RuleAction, wait_until};
+use tokio::time::{sleep, timeout};
 
 use super::{Fixture, run_fixture};
 use crate::support::{
@@ -176,5 +178,46 @@ fn checks_no_voter_for_discard_of_clean_volume() {
         volume.discard(STRIPE, LARGE_DISCARD_BYTES).await.unwrap();
 
         assert_eq!(requests.borrow().len(), 0);
+    });
+}
+
+#[test]
+fn delays_flatten_after_restore_has_hidden_read_that_gave_up_its_copy() {
+    run_fixture(async |fixture @ Fixture { cluster, voters, .. }| {
+        create_clone(cluster, "disk", "clone").await;
+        let [reader, resolver] = ["second", "resolver"]
+            .map(|name| cluster.connect_client("rack-1", create_config(name)));
+        let clone = reader.open_volume("clone").await.unwrap();
+        resolver.open_volume("clone").await.unwrap();
+        let key = BlockKey { layer_id: LayerId::ZERO, ..get_head_key(cluster, &clone, 0) };
+        fixture.stop_background_resolution();
+        let holder = voters[1].clone();
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_from("flatten") && message.is_request::<Accept>() && !message.is_to(&holder)
+        });
+        tokio::select! {
+            () = fixture.wait_for_record(&voters[1], key) => {}
+            _ = cluster.flatten_volume("flatten", "clone") => panic!("the flatten has ended"),
+        }
+        fixture.isolate_processes(&["flatten"]);
+        for client in [&reader, &resolver] {
+            client.cluster().refresh_state().await.unwrap();
+        }
+        let state = cluster.get_node(&voters[1]).unwrap().store().get_state(key).unwrap();
+        let (ballot, policy) = (Ballot { round: 9, ..state.ballot }, WitnessPolicy::IfResponsive);
+        let resolution = reader.cluster().resolve_with_policy(key, ballot, None, policy);
+        let read = async { assert_ne!(resolution.await.unwrap().record, state.record) };
+        fixture.read_and_restore_voter(read).await;
+        fixture.wait_for_first_voter().await;
+        // The holder's node would resolve its pending copy like this.
+        while resolver.cluster().resolve_block(key, state.ballot, None).await.is_err() {
+            sleep(MAX_RETRY_DELAY).await;
+        }
+
+        let result =
+            timeout(Duration::from_secs(10), cluster.flatten_volume("retry", "clone")).await;
+
+        // The third member's absent record outranks the copy, so the clone still needs its parent.
+        assert!(result.is_err(), "the flatten has not waited: result={result:?}");
     });
 }
