@@ -37,18 +37,23 @@ impl RateSearch {
             && report.small_writes.p99_ms <= self.target_p99.as_secs_f64() * 1e3
     }
 
-    /// Runs only the confirmation, at `requests_per_second`.
-    pub fn measure_rate<E>(
+    /// Runs a confirmation at each of `rates`, in requests per second. The last one is the result.
+    ///
+    /// # Panics
+    /// If `rates` is empty.
+    pub fn measure_rates<E>(
         &self,
-        requests_per_second: f64,
-        run_phase: impl FnOnce(Phase) -> Result<PhaseReport, E>,
+        rates: &[u32],
+        run_phase: impl FnMut(Phase) -> Result<PhaseReport, E>,
     ) -> Result<RateSearchReport, E> {
-        let result = run_phase(create_phase(requests_per_second, self.confirmation_duration))?;
-        Ok(RateSearchReport {
-            steps: Vec::new(),
-            is_target_met: self.is_target_met(&result),
-            result,
-        })
+        let phases =
+            rates.iter().map(|&rate| create_phase(rate.into(), self.confirmation_duration));
+        Ok(self.create_report(phases.map(run_phase).collect::<Result<_, E>>()?))
+    }
+
+    fn create_report(&self, mut steps: Vec<PhaseReport>) -> RateSearchReport {
+        let result = steps.pop().expect("a confirmation has run");
+        RateSearchReport { steps, is_target_met: self.is_target_met(&result), result }
     }
 
     /// Bisects with short runs, then confirms the best rate with a longer one.
@@ -81,8 +86,7 @@ impl RateSearch {
                 break;
             }
         }
-        let result = steps.pop().expect("a confirmation has run");
-        Ok(RateSearchReport { steps, is_target_met: self.is_target_met(&result), result })
+        Ok(self.create_report(steps))
     }
 }
 

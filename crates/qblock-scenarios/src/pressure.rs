@@ -62,9 +62,10 @@ pub struct Arguments {
     /// Required copies as a share of the total quota
     #[arg(long, value_name = "PERCENT", default_value = "85%", value_parser = parse_fraction)]
     fill: f64,
-    /// Measure this many requests per second instead of searching for the highest rate
-    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..))]
-    rate: Option<u32>,
+    /// Measure this many requests per second instead of searching for the highest rate. Several
+    /// rates, separated by commas, run in turn, and the last one gives the result
+    #[arg(long, value_name = "COUNT", value_delimiter = ',', value_parser = value_parser!(u32).range(1..))]
+    rate: Vec<u32>,
     /// Kill one node before the measurement, and do not replace it
     #[arg(long)]
     node_down: bool,
@@ -180,9 +181,10 @@ impl Arguments {
             step_duration: self.step_duration,
             confirmation_duration: self.duration,
         };
-        let search = match self.rate {
-            Some(rate) => search.measure_rate(rate.into(), run_phase)?,
-            None => search.find_rate(saturation.get_request_rate(), run_phase)?,
+        let search = if self.rate.is_empty() {
+            search.find_rate(saturation.get_request_rate(), run_phase)?
+        } else {
+            search.measure_rates(&self.rate, run_phase)?
         };
 
         let (before, mut after) = last_phase_totals.context("no phase has run")?;
@@ -325,6 +327,7 @@ fn list_figures(
         ("p99_ms", result.small_writes.p99_ms),
         ("p999_ms", result.small_writes.p999_ms),
         ("max_ms", result.small_writes.max_ms),
+        ("large_write_p99_ms", result.large_writes.p99_ms),
         ("read_p99_ms", result.reads.p99_ms),
         ("saturation_mb_per_second", saturation.write_megabytes_per_second),
         ("cpu_seconds_per_gb", cost.cpu_seconds_per_gigabyte),

@@ -64,6 +64,19 @@ fn reports_missed_copies_if_pressure_runs_with_node_down() {
 }
 
 #[test]
+fn measures_each_listed_pressure_rate() {
+    let report =
+        run_benchmark("pressure --quota 64MiB --volumes 6 --fill 40% --rate 50,400 --duration 1s");
+
+    let [first_step] = report["steps"].as_array().unwrap().as_slice() else {
+        panic!("report={report:#}");
+    };
+    let write_counts =
+        [first_step, &report["result"]].map(|phase| phase["small_writes"]["count"].as_u64());
+    assert!(Some(0) < write_counts[0] && write_counts[0] < write_counts[1], "report={report:#}");
+}
+
+#[test]
 fn prints_same_merged_phases_on_all_distributed_instances() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
     let gateway = cluster.open_launcher().list_gateway_addresses().unwrap()[0];
