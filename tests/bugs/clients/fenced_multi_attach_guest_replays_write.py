@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The holder of a multi-attach volume is killed, and its guest's write waits. Another gateway fences it and writes.
 
-The waiting write must fail, like one that waits in the fenced gateway.
+With --id, its ID is revoked, and the waiting write must fail, like one that waits in the fenced gateway.
+By bare name, QEMU's resend is a later write: it must be acknowledged, and both gateways must read it.
 --control: the holder is paused instead of killed.
 """
 
@@ -29,8 +30,11 @@ def test_fence():
         else:
             cluster.start_gateway(0)
         output = cluster.read_reply_or_refusal(0, guest)
-        value = cluster.open_export(1, "shared").pread(1, 0)[0]
-        return value != 0xBB, f"the acknowledged 0xbb reads as {value:#x}; the waiting write: {output!r}"
+        values = [cluster.open_export(index, "shared").pread(1, 0)[0] for index in (1, 0)]
+        is_applied = not (HAS_ID or IS_CONTROL)
+        expected = [0xAA if is_applied else 0xBB] * 2
+        is_wrong = values != expected or output.startswith("wrote") != is_applied
+        return is_wrong, f"{values=}, {expected=}; the waiting write: {output!r}"
 
 
 run_test(test_fence)

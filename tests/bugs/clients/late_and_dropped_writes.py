@@ -5,7 +5,7 @@
 25: writes before NBD_CMD_DISC are dropped if the client closes its socket.
 
 --no-resend models a client that has died, and whose successor writes other data.
---silent-host also drops the packets of that client's host, so that the proxy receives no reset.
+--silent-host also drops the packets of that client's host, so that the proxy receives no reset. That needs --id.
 --control does not pause the proxy, and reads the replies.
 """
 
@@ -42,7 +42,9 @@ def test_proxy(cluster):
     )
     cluster.clients.append(proxy)
     wait_until(lambda: subprocess.check_output(["ss", "-Hltn", f"sport = {PROXY_PORT}"]))
-    connection = connect_tcp(f"127.0.0.1:{PROXY_PORT}", "proxy")
+    cluster.attach_guest(0, "proxy")
+    export_name = cluster.get_export_name("proxy")
+    connection = connect_tcp(f"127.0.0.1:{PROXY_PORT}", export_name)
     if not IS_CONTROL:
         proxy.send_signal(signal.SIGSTOP)
     connection.setblocking(False)
@@ -54,7 +56,7 @@ def test_proxy(cluster):
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     connection.close()
     time.sleep(0.5)
-    handle = cluster.open_export(0, "proxy")
+    handle = cluster.open_export(0, export_name)
     if "--no-resend" not in sys.argv:
         handle.pwrite(b"\1" * 512, 0)
     handle.pwrite(b"\2" * 512, 0)

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""A reader without controllers sees a dead gateway's write appear. Requires root.
+"""A reader without controllers can see a dead gateway's write appear, but never the old content after it. Requires root.
 
---all-members lets the reader reach all three nodes.
---control lets the reader reach the controllers.
+--all-members lets the reader reach all three nodes, and --control the controllers. No block may change then.
 """
 
 import signal
@@ -27,12 +26,15 @@ def test_reader():
         writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"\2" * BLOCK_BYTES)), 0)
         writer.poll(300)
         cluster.stop_gateway(0, signal.SIGKILL)
-        first_value = reader.pread(1, 0)
+        values = [reader.pread(1, 0)[0]]
         time.sleep(8)
-        second_value = reader.pread(1, 0)
-        if second_value != first_value:
-            return True, f"the block changed from {first_value[0]} to {second_value[0]} after its writer had died"
-        return False, "both reads agree"
+        values.append(reader.pread(1, 0)[0])
+        cluster.remove_partitions()
+        cluster.start_gateway(0)
+        values += [handle.pread(1, 0)[0] for handle in (cluster.open_export(0, "reader"), reader)]
+        is_ordered = values == sorted(values) and set(values) <= {1, 2}
+        is_final = values[2] == values[3] and not (IS_CONTROL and values[0] != values[3])
+        return not (is_ordered and is_final), f"{values=}"
 
 
 def test_reader_of_all_members():

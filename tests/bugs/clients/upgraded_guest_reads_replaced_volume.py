@@ -3,7 +3,8 @@
 the name is reused.
 
 Expected (nbd.md): the old guest cannot read the new volume, also after a gateway restart, and a new guest can after an unlock.
---control: the old guest reads directly after the upgrade. --early: the deletion precedes the upgrade.
+--control: the old guest reads directly after the upgrade.
+--early: the deletion precedes the upgrade, so nothing records the old guest. Its writes must be refused until the unlock.
 --snapshot: the client reads a snapshot, whose name is reused. --tcp: the old guest uses TCP.
 """
 
@@ -75,16 +76,17 @@ def test_upgrade():
             client.check_command("read -P 1 0 4k")
         if "--early" not in sys.argv:
             replace_target(cluster)
+        stale_command = "write -P 0xee 0 4k" if "--early" in sys.argv else "read -P 0 0 4k"
         for restart_count in range(2):
-            if cluster.run_stale_command(0, client, "read -P 0 0 4k") is None:
-                return True, f"the old client has read the other target, with {restart_count=}"
+            if cluster.run_stale_command(0, client, stale_command) is None:
+                return True, f"{stale_command=} has reached the other target, with {restart_count=}"
             cluster.restart_gateway(0)
         client.kill_process()
         cluster.run_qblock("volume", "unlock", "quickstart")
         if IS_SNAPSHOT and "nightly" not in cluster.get_volume_info("quickstart")["snapshots"]:
             cluster.run_qblock("snapshot", "create", "quickstart@nightly")
         start_guest(cluster, 0, "quickstart").check_command("read -P 0 0 4k")
-        return False, "only new clients have read the other target"
+        return False, f"{stale_command=} was refused, and a new client has read the other target"
 
 
 run_test(test_upgrade)
