@@ -10,6 +10,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [block-protocol](block-protocol.md): Where records live, and why each key is a Paxos register.
 - [lessons-from-other-systems](lessons-from-other-systems.md): What other systems do about quorums, garbage and full disks.
 - [unclean-detach](unclean-detach.md): Pending records and absence floors after a writer's death.
+- [reserved-epoch](reserved-epoch.md): How a restarted gateway fences its previous process without a leader.
 - [resolution-delay](resolution-delay.md): How long a node waits before it resolves a live writer's record.
 - [partitioned-members](partitioned-members.md): Reads while two members cannot reach each other.
 - [signed-entries](signed-entries.md): Entries that only a gateway knows reach the nodes with a signature.

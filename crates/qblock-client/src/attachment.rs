@@ -130,7 +130,7 @@ impl VolumeState {
     /// attachment whose reply or whose `Detach` was lost.
     pub fn get_held_epoch(&self) -> Option<AttachEpoch> {
         let entry = self.context.get_volume(self.volume_id).ok()?;
-        (entry.holder.as_ref() == Some(&self.context.holder)).then_some(entry.attach_epoch)
+        (entry.holder.as_ref() == Some(&self.context.holder)).then(|| entry.get_issued_epoch())
     }
 
     /// Returns the attach epoch if the catalog names another session as the holder.
@@ -323,7 +323,7 @@ impl VolumeState {
             volume_id: self.volume_id,
             holder: self.context.holder.clone(),
             history_id: self.context.cluster.state().get_fixed_history_id(),
-            expected_epoch: entry.attach_epoch,
+            expected_epoch: entry.get_issued_epoch(),
             known_revision: entry.revision,
             keeps_epoch,
             writer_id: stamp.identity.get_writer_id(),

@@ -1,15 +1,17 @@
 //! The entry point: finding and opening volumes.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{ControlError, FenceSilentHolder};
-use qblock_protocol::{AttachEpoch, Holder, Snapshot, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, Snapshot, VolumeEntry, VolumeId, guard};
 use qblock_quorum::Cluster;
 use tokio::task::spawn_local;
 
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
+use crate::entry_push::fence_predecessor;
 use crate::session::Session;
 use crate::volume_state::VolumeState;
 use crate::{ClaimStore, ClientConfig, ClientCounters, StoredClaim};
@@ -54,6 +56,8 @@ impl Client {
     /// writes appears after a later read (R5). An `Attach` would exclude other writers, and end a
     /// live migration's source too early.
     ///
+    /// Without a leader, a gateway fences only its own previous process.
+    ///
     /// Returns the epoch of the holder that it has checked.
     pub(crate) async fn fence_silent_holder(
         &self,
@@ -65,7 +69,11 @@ impl Client {
         let checked_epoch = volume.find_foreign_epoch()?;
         let send_request = async {
             let Some(attach_epoch) = volume.find_foreign_epoch() else { return };
-            let request = FenceSilentHolder { volume_id: volume.volume_id, attach_epoch };
+            let Ok(entry) = self.context().get_volume(volume.volume_id) else { return };
+            let request = FenceSilentHolder {
+                volume_id: volume.volume_id,
+                attach_epoch: entry.get_issued_epoch(),
+            };
             let mut unchecked_epoch = Some(attach_epoch);
             tokio::select! {
                 biased;
@@ -81,10 +89,31 @@ impl Client {
                 },
             }
             self.cluster().set_unchecked_holder(volume.volume_id, unchecked_epoch);
+            if let Some(entry) = self.find_predecessor_entry(volume.volume_id)
+                && guard!("R5.fence-predecessor")
+            {
+                fence_predecessor(self.cluster(), &entry).await;
+            }
         };
         // Boxed to keep the future of a holder's read small.
         Box::pin(volume.holder_check.run_call(send_request)).await;
-        Some(checked_epoch)
+        match self.context().get_volume(volume.volume_id) {
+            Ok(entry) if entry.is_epoch_reserved => Some(entry.attach_epoch),
+            _ => self.find_predecessor_entry(volume.volume_id).is_none().then_some(checked_epoch),
+        }
+    }
+
+    /// Returns the volume's entry if an earlier process of this gateway holds it, and nothing has fenced
+    /// that. Only one process has a gateway's name, so it has ended.
+    fn find_predecessor_entry(&self, volume_id: VolumeId) -> Option<Arc<VolumeEntry>> {
+        let entry = self.context().get_volume(volume_id).ok()?;
+        let is_predecessor =
+            |holder: &Holder| holder.name == self.holder().name && holder != self.holder();
+        (self.context().is_gateway()
+            && !entry.is_epoch_reserved
+            && self.cluster().has_unchecked_holder(&entry)
+            && entry.holder.as_ref().is_some_and(is_predecessor))
+        .then_some(entry)
     }
 
     /// Returns whether the cached state now includes every command that completed before the call.

@@ -1,18 +1,19 @@
-//! Having nodes store the signed catalog entries of a new claim (W2) or of a takeover (W8).
+//! Having nodes store the signed catalog entries of a new claim (W2) or of a takeover (W8), or fence a
+//! gateway's previous process (R5).
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::pin::pin;
+use std::future::ready;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{Either, select};
-use qblock_protocol::message::session::PushSignedState;
+use futures::stream::FuturesUnordered;
+use qblock_protocol::message::session::{FencePredecessor, PushSignedState};
 use qblock_protocol::timeouts::{CALL_TIMEOUT, MAX_RETRY_DELAY};
 use qblock_protocol::{
-    GroupEntry, GroupId, Liveness, Member, NodeId, NodeMode, SignedUpdate, VolumeId, guard,
-    is_majority,
+    GroupEntry, GroupId, Liveness, Member, NodeId, NodeMode, SignedUpdate, VolumeEntry, VolumeId,
+    guard, is_majority,
 };
 use qblock_quorum::Cluster;
 use tokio::sync::mpsc;
@@ -25,7 +26,7 @@ use crate::shared_call::SharedCall;
 /// Limits the wait for a claim, and a takeover's wait for the nodes that the leader lists as down.
 /// Without it, one unavailable group would delay every failover, and full disks would block every open.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(2);
-/// Time after which a claim is offered to all groups instead of one.
+/// Time after which a request is sent to all nodes instead of one group.
 const FALLBACK_DELAY: Duration = Duration::from_millis(500);
 
 /// Concurrent takeovers share one push.
@@ -69,17 +70,39 @@ pub(crate) async fn push_to_any_group(cluster: &Rc<Cluster>, update: SignedUpdat
         }
         false
     };
+    timeout(PUSH_TIMEOUT, try_group_then_all_nodes(cluster, push_to_nodes)).await == Ok(true)
+}
+
+/// Has a node start the reserved epoch of `entry`, whose holder has ended, and merges the result. The
+/// reads carry it to their groups (R5).
+pub(crate) async fn fence_predecessor(cluster: &Rc<Cluster>, entry: &VolumeEntry) {
+    let (volume_id, attach_epoch) = (entry.volume_id, entry.attach_epoch);
+    let proofs = PushSignedState { updates: cluster.select_volume_proofs(&[volume_id]) };
+    let request = FencePredecessor { volume_id, attach_epoch, proofs };
+    let is_fenced = async |node_id| {
+        let Ok(update) = cluster.call_node(node_id, &request).await else { return false };
+        cluster.merge_signed_state(update);
+        (cluster.state().get_volume(volume_id))
+            .is_none_or(|entry| entry.attach_epoch > attach_epoch || entry.holder.is_none())
+    };
+    let call_nodes = async |node_ids: Vec<_>| {
+        FuturesUnordered::from_iter(node_ids.into_iter().map(&is_fenced)).any(ready).await
+    };
+    if try_group_then_all_nodes(cluster, call_nodes).await {
+        tracing::info!(volume = entry.name, %attach_epoch, "fenced the previous process without a leader");
+    }
+}
+
+/// Runs `attempt` on the members of a random group, and on all nodes if that fails or is late.
+async fn try_group_then_all_nodes(
+    cluster: &Cluster,
+    attempt: impl AsyncFn(Vec<NodeId>) -> bool,
+) -> bool {
     let group_index = cluster.generate_random() % u64::from(cluster.state().group_count().max(1));
     let group = cluster.state().get_group(GroupId::new(group_index as u32)).copied();
     let member_ids = group.iter().flat_map(|group| group.members).map(|member| member.node_id);
-    let first_push = pin!(push_to_nodes(member_ids.collect()));
-    let push = async {
-        match select(first_push, pin!(sleep(FALLBACK_DELAY))).await {
-            Either::Left((true, _)) => true,
-            _ => push_to_nodes(list_node_ids(cluster)).await,
-        }
-    };
-    timeout(PUSH_TIMEOUT, push).await == Ok(true)
+    timeout(FALLBACK_DELAY, attempt(member_ids.collect())).await == Ok(true)
+        || attempt(list_node_ids(cluster)).await
 }
 
 /// Returns whether a majority of every group has stored `updates`.

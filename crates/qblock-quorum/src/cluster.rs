@@ -138,7 +138,7 @@ impl Cluster {
             self.discard_other_history(update.history_id);
         }
         let previous_id = self.state().history_id();
-        let applied = self.state.borrow_mut().merge(update);
+        let applied = self.state.borrow_mut().merge_update(update, !self.config.is_relay);
         if applied.is_empty() && self.state().history_id() == previous_id {
             return false;
         }

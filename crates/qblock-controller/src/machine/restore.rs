@@ -20,8 +20,10 @@ pub(crate) fn count_rebuilds(revision: Revision) -> u64 {
 /// Ends every attachment that the lost controllers can have issued. The new head layer lies above
 /// any layer that they started, so writes that were acknowledged in such a layer stay visible.
 pub(crate) fn fence_volume(volume: &mut VolumeEntry) {
-    let unclean_epoch = AttachEpoch::new(volume.attach_epoch.get().saturating_add(REBUILD_MARGIN));
-    volume.holder = None;
+    // A reserved epoch follows each issued one.
+    let unclean_epoch =
+        AttachEpoch::new(volume.attach_epoch.get().saturating_add(2 * REBUILD_MARGIN));
+    (volume.holder, volume.is_epoch_reserved) = (None, false);
     volume.unclean_epoch = Some(unclean_epoch);
     volume.attach_epoch = unclean_epoch.next();
     volume.head_layer_id =

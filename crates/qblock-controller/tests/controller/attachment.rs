@@ -13,13 +13,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::harness::{TestCluster, TestSession, build_creation, run_test};
 
-/// Returns a cluster whose volume `disk` is held by `gateway-0` under attach epoch 1.
+/// Returns a cluster whose volume `disk` is held by `gateway-0` under attach epoch 2, the first that is issued.
 async fn start_with_holder(is_multi_attach: bool) -> (TestCluster, VolumeId, TestSession) {
     let cluster = TestCluster::start(3, 2).await;
     let volume_id =
         cluster.run_command(build_creation("disk", is_multi_attach)).await.unwrap().unwrap();
     let session = cluster.create_session("gateway-0", 1);
-    assert_eq!(session.attach_volume(volume_id).await, Ok(AttachEpoch::new(1)));
+    assert_eq!(session.attach_volume(volume_id).await, Ok(AttachEpoch::new(2)));
     (cluster, volume_id, session)
 }
 
@@ -83,7 +83,7 @@ async fn refuses_attach_and_deletion_while_holder_has_volume_open() {
         let client_names = vec!["gateway-0".into()];
         let expected = ControlError::VolumeOpen { name: "disk".into(), client_names };
         assert_eq!(decline_during(&holder, deletion).await, Err(expected));
-        assert_eq!(fetch_epochs(&cluster).await, (1, None));
+        assert_eq!(fetch_epochs(&cluster).await, (2, None));
     })
     .await;
 }
@@ -99,7 +99,7 @@ async fn takes_over_uncleanly_only_after_new_leader_has_waited_for_holder() {
         cluster.create_session("gateway-1", 1).attach_volume(volume_id).await.unwrap();
 
         assert!(start.elapsed() >= Duration::from_secs(4), "elapsed={:?}", start.elapsed());
-        assert_eq!(fetch_epochs(&cluster).await, (2, Some(1)));
+        assert_eq!(fetch_epochs(&cluster).await, (4, Some(2)));
     })
     .await;
 }
@@ -118,7 +118,7 @@ async fn reattaches_restarted_gateway_without_timer_and_ignores_its_old_request(
 
         assert_eq!(start.elapsed(), Duration::ZERO);
         assert_eq!(restarted.peer.call_leader(&duplicate).await.unwrap().attach_epoch, None);
-        assert_eq!(fetch_epochs(&cluster).await, (2, Some(1)));
+        assert_eq!(fetch_epochs(&cluster).await, (4, Some(2)));
     })
     .await;
 }
@@ -147,7 +147,7 @@ async fn hands_over_multi_attach_volume_cleanly_without_timer() {
         release_during(&second, first.attach_volume(volume_id)).await.unwrap();
 
         assert_eq!(start.elapsed(), Duration::ZERO);
-        assert_eq!(fetch_epochs(&cluster).await, (3, None));
+        assert_eq!(fetch_epochs(&cluster).await, (6, None));
     })
     .await;
 }
@@ -201,7 +201,7 @@ async fn seals_cleanly_and_keeps_holder_when_it_drains() {
                 let renewal = RenewAttachment { detach: session.build_detach(request) };
                 for _ in 0..2 {
                     let reply = session.peer.call_leader(&renewal).await.unwrap();
-                    assert_eq!(reply.attach_epoch, Some(AttachEpoch::new(3)));
+                    assert_eq!(reply.attach_epoch, Some(AttachEpoch::new(6)));
                 }
             });
         sealing.await;
@@ -219,12 +219,12 @@ async fn seals_uncleanly_when_holder_is_silent_and_ignores_its_late_detach() {
         let (cluster, volume_id, TestSession { peer, holder, .. }) = start_with_holder(false).await;
 
         cluster.create_snapshot("disk", "one").await;
-        let attach_epoch = AttachEpoch::new(1);
+        let attach_epoch = AttachEpoch::new(2);
         peer.call_leader(&Detach { volume_id, holder, attach_epoch, is_clean: true })
             .await
             .unwrap();
 
-        assert_eq!(fetch_epochs(&cluster).await, (3, Some(1)));
+        assert_eq!(fetch_epochs(&cluster).await, (6, Some(2)));
         assert_eq!(cluster.fetch_volume("disk").await.holder, None);
     })
     .await;
@@ -264,10 +264,10 @@ async fn clears_unclean_mark_only_after_three_reports_under_one_group_epoch() {
         let groups = vec![(GroupId::ZERO, cluster.get_group(GroupId::ZERO).epoch)];
         cluster.0.call_leader(&RaiseEpochs { groups }).await.unwrap();
         report_resolved(&cluster, &[2], revision).await;
-        assert_eq!(fetch_epochs(&cluster).await, (2, Some(1)));
+        assert_eq!(fetch_epochs(&cluster).await, (4, Some(2)));
 
         report_resolved(&cluster, &[0, 1], revision).await;
-        assert_eq!(fetch_epochs(&cluster).await, (2, None));
+        assert_eq!(fetch_epochs(&cluster).await, (4, None));
     })
     .await;
 }
@@ -285,7 +285,7 @@ async fn keeps_unclean_mark_that_was_raised_after_reported_revision() {
         report_resolved(&cluster, &[0, 1, 2], revision).await;
         report_resolved(&cluster, &[0, 1, 2], Revision::MAX).await;
 
-        assert_eq!(fetch_epochs(&cluster).await, (4, Some(3)));
+        assert_eq!(fetch_epochs(&cluster).await, (8, Some(6)));
     })
     .await;
 }
@@ -327,7 +327,7 @@ async fn waits_for_holder_of_same_name_that_has_not_found_new_leader() {
 async fn reserves_multi_attach_volume_for_session_that_was_sent_current_epoch() {
     run_test(async {
         let (cluster, volume_id, first) = start_with_holder(true).await;
-        let (holder, attach_epoch) = (first.holder.clone(), AttachEpoch::new(1));
+        let (holder, attach_epoch) = (first.holder.clone(), AttachEpoch::new(2));
         first
             .peer
             .call_leader(&Detach { volume_id, holder, attach_epoch, is_clean: true })
@@ -347,8 +347,8 @@ async fn reserves_multi_attach_volume_for_session_that_was_sent_current_epoch() 
 
         let (near_epoch, distant_epoch) = join(first.attach_volume(volume_id), repeat_attach).await;
 
-        assert_eq!(distant_epoch, Some(AttachEpoch::new(2)));
-        assert_eq!(near_epoch, Ok(AttachEpoch::new(3)));
+        assert_eq!(distant_epoch, Some(AttachEpoch::new(4)));
+        assert_eq!(near_epoch, Ok(AttachEpoch::new(6)));
     })
     .await;
 }

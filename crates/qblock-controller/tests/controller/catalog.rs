@@ -275,7 +275,7 @@ async fn keeps_only_branches_in_use_after_repeated_reverts() {
             |top| (0..20).filter(|&id| volume.is_in_chain(LayerId::new(id), top)).collect();
         let chains: Vec<Vec<u32>> = volume.iter_top_layers().map(list_chain).collect();
         assert_eq!(chains, [vec![0, 13], vec![0], vec![0, 2]]);
-        assert_eq!((volume.branches.len(), volume.attach_epoch.get()), (2, 13));
+        assert_eq!((volume.branches.len(), volume.attach_epoch.get()), (2, 26));
     })
     .await;
 }

@@ -12,6 +12,7 @@ mod inspect;
 mod key_order;
 mod new_keys;
 mod patches;
+mod predecessor;
 mod read;
 mod reserve;
 mod session;
@@ -63,6 +64,10 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         })
         .route(bind_handler(replica, witnesses::handle_store_on_witnesses))
         .route(bind_handler(replica, state::handle_push_signed_state))
+        .route(async |session: Rc<Session>, request| {
+            let peer = session.connection.peer();
+            predecessor::handle_fence_predecessor(&session.acceptor, peer, request).await
+        })
         .route(bind_handler(replica, read::handle_list_stripes))
         .route_with_responder(bind_vote_handler(read::handle_read))
         .route_with_responder(bind_vote_handler(read::handle_read_committed))

@@ -1,9 +1,10 @@
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, Prepare, VoteError,
 };
+use qblock_protocol::message::session::{FencePredecessor, PushSignedState};
 use qblock_protocol::{
-    AttachEpoch, BlockIndex, Content, GroupEpoch, GroupId, LayerId, PageMask, PayloadStatus,
-    RecordKind, Version, VolumeEntry, VolumeId,
+    AttachEpoch, BlockIndex, Content, GroupEpoch, GroupId, Holder, LayerId, PageMask,
+    PayloadStatus, RecordKind, Version, VolumeEntry, VolumeId,
 };
 
 use crate::harness::{ALL_NODES, RESERVE_SLOTS, VOLUME_ID, create_key, create_pages, run_test};
@@ -204,5 +205,30 @@ fn refuses_new_tombstone_when_all_free_rows_are_promised() {
 
         assert!(matches!(result, Err(BlockError::OutOfSpace { .. })), "result={result:?}");
         assert_eq!(send_tombstone(spare_count, current_epoch).await, Ok(()));
+    });
+}
+
+#[test]
+fn starts_reserved_epoch_only_for_gateway_of_issued_holder() {
+    run_test(32, async |cluster| {
+        let request_fence = async |epoch| {
+            let (attach_epoch, proofs) =
+                (AttachEpoch::new(epoch), PushSignedState { updates: Vec::new() });
+            let request = FencePredecessor { volume_id: VOLUME_ID, attach_epoch, proofs };
+            let update = cluster.connection(0).call(&request).await.unwrap().decode();
+            update.volumes[0].attach_epoch.get()
+        };
+        let set_holder = async |name: &str| {
+            let holder = Some(Holder { name: name.into(), session_id: 1 });
+            cluster.change_volume(&[0], |volume| volume.holder = holder).await;
+        };
+        assert_eq!(request_fence(1).await, 1);
+        set_holder("other").await;
+        assert_eq!(request_fence(1).await, 1);
+        set_holder("client").await;
+
+        for (requested_epoch, expected_epoch) in [(0, 1), (1, 2), (1, 2), (2, 2)] {
+            assert_eq!(request_fence(requested_epoch).await, expected_epoch);
+        }
     });
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::block::Vote;
 use super::control::{OpenTarget, OpenTargets};
 use crate::{
-    GroupId, HistoryId, Holder, Member, NodeId, Revision, SignedUpdate, StateUpdate, VolumeId,
-    define_methods,
+    AttachEpoch, GroupId, HistoryId, Holder, Member, NodeId, Revision, SignedUpdate, StateUpdate,
+    VolumeId, define_methods,
 };
 
 define_methods! {
@@ -19,6 +19,7 @@ define_methods! {
     9: ListAnnouncedClients => Vec<String>, [Admin];
     28: CloseLostAnnouncements => (), [Admin];
     113: StoreFence => Option<Vote<Member>>, [Admin];
+    310: FencePredecessor => SignedUpdate, [Admin, Gateway];
 }
 
 /// A durable position of a node's log. Positions of one disk history only increase.
@@ -90,6 +91,16 @@ pub struct StoreFence(pub PushState);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PushSignedState {
     pub updates: Vec<SignedUpdate>,
+}
+
+/// States that the process which held `attach_epoch` under the sender's name has ended. If that is the
+/// volume's issued epoch, the node starts the reserved one. The reply has its durable entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FencePredecessor {
+    pub volume_id: VolumeId,
+    pub attach_epoch: AttachEpoch,
+    /// The sender's entry of the volume, which the node merges first.
+    pub proofs: PushSignedState,
 }
 
 /// Replaces the open volumes that a node knows of a session, which cannot report them to the

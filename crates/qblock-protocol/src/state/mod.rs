@@ -18,6 +18,7 @@ mod layers;
 mod losses;
 mod node;
 mod pool;
+mod reserved_epoch;
 mod revocations;
 mod settings;
 mod signed;
@@ -250,7 +251,13 @@ impl ClusterState {
     /// Merging the result into the previous state gives the same state.
     ///
     /// An update of another history has no effect.
-    pub fn merge(&mut self, mut update: StateUpdate) -> StateUpdate {
+    pub fn merge(&mut self, update: StateUpdate) -> StateUpdate {
+        self.merge_update(update, false)
+    }
+
+    /// Like [`Self::merge`]. With `is_node`, no volume leaves its reserved epoch for the preceding one. Any
+    /// other process could not prove the resulting entry to a node.
+    pub fn merge_update(&mut self, mut update: StateUpdate, is_node: bool) -> StateUpdate {
         if self.is_other_history(update.history_id) {
             return StateUpdate::default();
         }
@@ -277,6 +284,9 @@ impl ClusterState {
             is_newer
         });
         self.merge_groups(&mut update);
+        if is_node {
+            self.keep_reserved_epochs(&mut update);
+        }
         self.merge_volumes(&mut update);
         self.merge_revocations(&mut update);
         let previous_revision = self.revision;

@@ -115,6 +115,9 @@ pub struct VolumeEntry {
     /// Revision of the latest revert. The clients of an older claim cannot read the head (W3).
     #[serde(default, skip_serializing_if = "is_default")]
     pub revert_revision: Revision,
+    /// Whether a node has started `attach_epoch`, which the controllers skip (R5). Never set in their state.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_epoch_reserved: bool,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

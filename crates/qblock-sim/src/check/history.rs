@@ -142,7 +142,8 @@ impl Recorder {
             });
         }
         let generation = &mut self.generations[find_generation(head_layer_id)];
-        generation.epochs = *generation.epochs.start()..=attach_epoch;
+        // The nodes can start the reserved epoch, which follows the issued one.
+        generation.epochs = *generation.epochs.start()..=attach_epoch.next();
         generation.head_layer_id = head_layer_id;
     }
 

@@ -87,6 +87,7 @@ impl fmt::Display for Message {
         }
         write_body! {
             session: Hello, FetchState, FetchEntries, PushState, PushSignedState, StoreFence;
+            session: FencePredecessor;
             block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor,
                 ListStripes, ReadCopy, CacheCopy, ReadThrough, ReadCommitted;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat,

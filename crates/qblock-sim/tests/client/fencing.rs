@@ -18,8 +18,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::attachment::{assert_writes_not_permitted, forbid_unclean_detach, kill_controllers};
 use crate::support::{
-    BLOCK, STRIPE, assert_content, assert_zeros, create_config, create_snapshot, create_volume,
-    generate_data, get_entry, measure_duration, open_as, run_on_three_nodes, write_data,
+    BLOCK, STRIPE, VOLUME_BYTES, assert_content, assert_zeros, create_config, create_options,
+    create_snapshot, create_volume, generate_data, get_entry, measure_duration, open_as,
+    run_on_three_nodes, write_data,
 };
 
 pub fn create_revert(is_forced: bool) -> VolumeCommand {
@@ -364,12 +365,69 @@ fn keeps_dead_holders_write_once_reader_without_leader_has_seen_it() {
     });
 }
 
-/// An open bug: see `journal/review-of-late-writes.md`.
 #[test]
-#[should_panic(expected = "the predecessor's write has appeared")]
 fn hides_dead_holders_write_from_its_gateway_after_restart_without_leader() {
-    read_around_dead_write("gateway-0", stop_controllers_under_holder, async |_, value| {
-        assert!(value == 0, "the predecessor's write has appeared: value={value}");
+    read_around_dead_write("gateway-0", stop_controllers_under_holder, async |cluster, value| {
+        assert_eq!(value, 0);
+        cluster.network().remove_faults();
+        cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+
+        assert_eq!(cluster.read("gateway-1", "disk", 16..17).await.unwrap(), [0]);
+        let value = cluster.write("gateway-0", "disk", 16..32).await.unwrap();
+        assert_eq!(cluster.read("gateway-1", "disk", 16..17).await.unwrap(), [value]);
+    });
+}
+
+#[test]
+fn refuses_delayed_overwrite_of_predecessor_after_later_revision_of_its_epoch() {
+    let options = ClusterOptions { gateway_count: 1, ..create_options(&[100; 3]) };
+    Cluster::run(options, async |cluster| {
+        let network = cluster.network();
+        cluster.create_volume("disk", false).await.unwrap();
+        obtain_credits(&cluster, "disk").await;
+        let values = cluster.read("gateway-0", "disk", 0..1).await.unwrap();
+        let rule_id = network.add_rule(RuleAction::Hold, Message::is_request::<Accept>);
+        let write = cluster.write("gateway-0", "disk", 0..16);
+        timeout(Duration::from_millis(100), write).await.unwrap_err();
+        network.add_rule(RuleAction::Drop, |message| {
+            message.is_from("gateway-0") && message.receiver.starts_with("controller")
+        });
+        cluster.kill_process("gateway-0");
+        cluster.start_process("gateway-0");
+        assert_eq!(cluster.read("gateway-0", "disk", 0..1).await.unwrap(), values);
+
+        let command = VolumeCommand::Resize { size_bytes: 2 * VOLUME_BYTES };
+        cluster.administer_volume("disk", command).await.unwrap();
+        network.remove_rule(rule_id);
+
+        sleep(Duration::from_secs(5)).await;
+        let issued = Arc::clone(cluster.borrow_state().find_volume("disk").unwrap());
+        for node in cluster.list_running_nodes() {
+            let state = node.cluster().state();
+            assert_eq!(**state.find_volume("disk").unwrap(), issued.start_reserved_epoch());
+        }
+        assert_eq!(cluster.read("gateway-0", "disk", 0..1).await.unwrap(), values);
+        network.remove_faults();
+        cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+    });
+}
+
+#[test]
+fn reads_new_layer_through_gateway_that_has_started_reserved_epoch() {
+    read_around_dead_write("gateway-0", stop_controllers_under_holder, async |cluster, _| {
+        let network = cluster.network();
+        network.remove_faults();
+        network.add_rule(RuleAction::Drop, |message| {
+            message.is_from("gateway-0") && message.receiver.starts_with("controller")
+        });
+        cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+        create_snapshot(cluster, "disk", "base").await;
+
+        let value = cluster.write("gateway-1", "disk", 16..32).await.unwrap();
+
+        assert_eq!(cluster.read("gateway-0", "disk", 16..17).await.unwrap(), [value]);
+        assert_eq!(cluster.read("gateway-1", "disk@base", 16..17).await.unwrap(), [0]);
+        network.remove_faults();
     });
 }
 

@@ -83,4 +83,5 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus, ListConnectedGateways;
     traffic: ReportCompletedRequests, ListRequestRates, ListRepairedBytes;
     authority: RequestCertificate;
+    session: FencePredecessor;
 };
