@@ -18,8 +18,11 @@ impl Fixture<'_> {
     fn limit_position_holders(&self, holders: [&str; 2]) -> RuleId {
         let holders = holders.map(str::to_owned);
         self.cluster.network().add_rule(RuleAction::Drop, move |message| {
-            (message.is_request::<StorePositions>() || message.is_request::<ReportPosition>())
-                && !holders.iter().any(|name| message.is_to(name))
+            // The reply to a report carries its sender's position too.
+            let has_position = message.is_request::<StorePositions>()
+                || message.is_request::<ReportPosition>()
+                || message.is_reply::<ReportPosition>();
+            has_position && !holders.iter().any(|name| message.is_to(name))
         })
     }
 
