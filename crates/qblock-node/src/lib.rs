@@ -17,6 +17,7 @@ mod events;
 mod floor_defaults;
 mod floor_votes;
 mod floors;
+mod group_shares;
 mod heartbeat;
 mod identity;
 mod journal;

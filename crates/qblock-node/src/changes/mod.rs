@@ -13,6 +13,7 @@ mod earlier_copies;
 mod join;
 mod key_copy;
 mod outcome;
+mod rebalance_admission;
 mod rebuild;
 mod source;
 
@@ -38,6 +39,7 @@ pub(crate) use self::cached_copies::report_cached_copy;
 use self::decision::{get_undecided_group, propose_abort};
 use self::join::{Join, JoinError};
 pub(crate) use self::outcome::record_outcomes;
+pub(crate) use self::rebalance_admission::RebalanceAdmission;
 use crate::missing_copies::MissingCopies;
 use crate::pacer::TransferKind;
 use crate::release::schedule_release;
@@ -58,6 +60,7 @@ pub(crate) struct Changes {
     abort_timers: RefCell<AbortTimers>,
     timer_restarted: Notify,
     joins: RefCell<Vec<Rc<JoinHandle>>>,
+    rebalance_admission: RefCell<RebalanceAdmission>,
     /// Size of the slots that joins have filled, whether or not they were activated.
     received_bytes: RefCell<BTreeMap<ChangeReason, u64>>,
 }
@@ -81,6 +84,7 @@ impl Changes {
             abort_timers: RefCell::default(),
             timer_restarted: Notify::new(),
             joins: RefCell::default(),
+            rebalance_admission: RefCell::default(),
             received_bytes: RefCell::default(),
         })
     }
@@ -191,6 +195,13 @@ impl Changes {
             || self.joins.borrow().len() >= config.membership.max_concurrent_batches
             || (offer.prefers_idle_receiver && self.is_replacement_queued())
             || offer.iter_group_ids().any(|group_id| groups.borrow().is_joining(group_id))
+            || !self.rebalance_admission.borrow_mut().is_admitted(
+                Instant::now(),
+                &config.membership,
+                &cluster.state(),
+                self.joins.borrow().iter().map(|join| &join.offer),
+                offer,
+            )
         {
             return None;
         }
@@ -233,6 +244,7 @@ impl Changes {
             Err(error) => OfferStatus::Failed(error.format_for_operator(&replica.cluster.state())),
         });
         self.joins.borrow_mut().retain(|other| !Rc::ptr_eq(other, &handle));
+        self.rebalance_admission.borrow_mut().record_join_end(Instant::now(), offer);
         replica.groups.borrow_mut().remove_join(offer);
         self.missing_copies.update_withheld_slots();
         schedule_release(replica, offer.iter_group_ids());

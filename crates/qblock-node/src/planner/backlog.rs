@@ -44,6 +44,7 @@ impl Planner {
         }
         let failure = demands
             .iter()
+            .filter(|_| self.offers.has_failures())
             .flat_map(list_group_ids)
             .find_map(|id| self.offers.find_failure(id, view.now));
         wait_reasons

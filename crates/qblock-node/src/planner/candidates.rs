@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::Candidate;
 use qblock_protocol::{ClusterState, GroupId};
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::receivers::{Partners, Receivers};
+use super::receivers::{Partners, Receivers, add_shared_groups};
 use crate::member_health::get_member_health;
 
 /// The list has one item per node, so a larger cluster fetches it less often: once per heartbeat
@@ -82,7 +83,7 @@ impl CandidateCache {
 
 /// All nodes' partners and the number of groups that need a replacement. Both only guide the plan,
 /// so the map may change between two batches.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct MapSurvey {
     partners: Partners,
     degraded_count: usize,
@@ -92,19 +93,18 @@ pub(super) struct MapSurvey {
 impl MapSurvey {
     /// Returns whether groups remain.
     pub fn add_batch(&mut self, state: &ClusterState) -> bool {
-        let replica_sets: Vec<_> = (self.next_index..self.next_index + GROUPS_PER_BATCH)
-            .filter_map(|index| Some(state.get_group(GroupId::new(index))?.members))
-            .collect();
-        // The initial placement gives consecutive groups the same members.
-        for equal_sets in replica_sets.chunk_by(PartialEq::eq) {
-            let members = equal_sets[0];
+        let mut set_sizes = FxHashMap::<_, usize>::default();
+        for index in self.next_index..self.next_index + GROUPS_PER_BATCH {
+            let Some(group) = state.get_group(GroupId::new(index)) else { break };
+            *set_sizes.entry(group.members).or_default() += 1;
+        }
+        for (members, group_count) in set_sizes {
             if members.iter().any(|&member| get_member_health(state, member).needs_replacement()) {
-                self.degraded_count += equal_sets.len();
+                self.degraded_count += group_count;
             }
-            let node_ids = members.map(|member| member.node_id);
-            for node_id in node_ids {
-                let other_ids = node_ids.into_iter().filter(|&other_id| other_id != node_id);
-                self.partners.entry(node_id).or_default().extend(other_ids);
+            let [first, second, third] = members.map(|member| member.node_id);
+            for node_ids in [[first, second], [first, third], [second, third]] {
+                add_shared_groups(&mut self.partners, node_ids, group_count);
             }
         }
         self.next_index += GROUPS_PER_BATCH;

@@ -10,7 +10,7 @@ use crate::local_groups::ReplicaSet;
 use crate::member_health::{MemberHealth, get_member_health};
 
 /// A node rebalances while its fill exceeds the mean by more than this.
-const OVERFULL_MARGIN: f64 = 0.10;
+pub(super) const OVERFULL_MARGIN: f64 = 0.10;
 /// Nodes above the mean rebalance while some node is below it by more than this part of the mean,
 /// and by more than `MIN_UNDERFULL_MARGIN`.
 const UNDERFULL_RATIO: f64 = 0.125;
@@ -62,11 +62,19 @@ pub(super) struct Goal {
     pub excess_slots: Option<u32>,
     /// Whether the goal applies only if no replica set has a receiver for the preferred one.
     pub is_fallback: bool,
+    /// Whether the goal is this node's share of the groups, for which empty groups move too.
+    pub balances_groups: bool,
 }
 
 impl Goal {
     pub fn for_all_groups(reason: ChangeReason, max_fill: f64) -> Self {
-        Self { reason, max_fill, excess_slots: None, is_fallback: false }
+        Self { reason, max_fill, excess_slots: None, is_fallback: false, balances_groups: false }
+    }
+
+    /// Returns whether consecutive batches of a replica set go to one receiver. Replacements and
+    /// relocations under pressure need many receivers at once.
+    pub fn keeps_receiver(self) -> bool {
+        matches!(self.reason, ChangeReason::Drain | ChangeReason::Rebalance)
     }
 }
 
@@ -75,6 +83,12 @@ pub(super) struct Demand {
     pub goal: Goal,
     pub members: ReplicaSet,
     pub leaving: Member,
+}
+
+impl Demand {
+    pub fn iter_remaining_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().filter(|&&member| member != self.leaving).map(|member| member.node_id)
+    }
 }
 
 /// Returns the relocations that reduce `pressure`, the preferred one first.
@@ -94,6 +108,7 @@ pub(super) fn list_pressure_goals(
             max_fill,
             excess_slots: Some(excess_slots),
             is_fallback,
+            balances_groups: false,
         })
     };
     let target_fill = space.write_limit.min(space.get_fill() - MIN_RECLAIMED_FRACTION);
@@ -128,6 +143,7 @@ pub(super) fn find_empty_node_goal(
         .then(|| Goal::for_all_groups(ChangeReason::Full, settings.high_water))
 }
 
+/// The goal of equal fills. It is a fallback, because moves for the group counts also serve it.
 pub(super) fn find_rebalance_goal(
     space: LocalSpace,
     cluster: SpaceSummary,
@@ -138,7 +154,8 @@ pub(super) fn find_rebalance_goal(
     let (expected_fill, max_fill) = if space.get_fill() > mean_fill + OVERFULL_MARGIN {
         (mean_fill + OVERFULL_MARGIN, mean_fill + OVERFULL_MARGIN / 2.0)
     } else if space.get_fill() > mean_fill && cluster.min_fill < mean_fill - underfull_margin {
-        (mean_fill, mean_fill - underfull_margin / 2.0)
+        // If each sender stopped at the mean, a new node would get one group from each of hundreds.
+        (mean_fill * (1.0 - UNDERFULL_RATIO / 2.0), mean_fill - underfull_margin / 2.0)
     } else {
         return None;
     };
@@ -146,7 +163,8 @@ pub(super) fn find_rebalance_goal(
         reason: ChangeReason::Rebalance,
         max_fill: max_fill.min(settings.low_water),
         excess_slots: Some(space.count_slots_above(expected_fill)),
-        is_fallback: false,
+        is_fallback: true,
+        balances_groups: false,
     })
 }
 
@@ -163,7 +181,7 @@ pub(super) struct NodeCondition<'a> {
 
 impl NodeCondition<'_> {
     /// Returns the changes that this node should start in `members`, which must contain it.
-    pub fn list_demands(&self, members: ReplicaSet) -> Vec<Demand> {
+    pub fn list_demands(&self, members: ReplicaSet, rebalance_goals: &[Goal]) -> Vec<Demand> {
         let mut ordered = members.map(|member| (get_member_health(self.state, member), member));
         ordered.sort_by_key(|&(health, member)| (member != self.member, health));
         let [_, (MemberHealth::Up, partner), (health, other)] = ordered else { return Vec::new() };
@@ -179,9 +197,11 @@ impl NodeCondition<'_> {
                 replace_other(ChangeReason::EarlyReplacement)
             }
             // A voluntary change needs both other members (R7).
-            MemberHealth::Up => (self.list_voluntary_goals([partner, other]).into_iter())
-                .map(|goal| create_demand(self.member, goal))
-                .collect(),
+            MemberHealth::Up => {
+                (self.list_voluntary_goals([partner, other], rebalance_goals).into_iter())
+                    .map(|goal| create_demand(self.member, goal))
+                    .collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -192,12 +212,12 @@ impl NodeCondition<'_> {
         (own_id < partner_id) == (own_id % 2 == partner_id % 2)
     }
 
-    fn list_voluntary_goals(&self, partners: [Member; 2]) -> Vec<Goal> {
+    fn list_voluntary_goals(&self, partners: [Member; 2], rebalance_goals: &[Goal]) -> Vec<Goal> {
         let Some(entry) = self.state.get_node(self.member.node_id) else { return Vec::new() };
         if entry.mode == NodeMode::Draining {
             return vec![Goal::for_all_groups(ChangeReason::Drain, 1.0)];
         }
-        let mut goals = self.relocation_goals.clone();
+        let mut goals = [&self.relocation_goals, rebalance_goals].concat();
         // Of two members in one failure domain, the one with the higher identifier leaves.
         if (partners.iter().filter_map(|partner| self.state.get_node(partner.node_id)))
             .any(|other| other.node_id < entry.node_id && !self.domains.permits_pair(entry, other))

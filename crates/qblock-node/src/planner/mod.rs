@@ -6,10 +6,16 @@
 
 mod backlog;
 mod candidates;
+#[cfg(test)]
+mod cluster_model;
 mod demand;
 mod estimate;
+mod group_balance;
 mod growth;
+#[cfg(test)]
+mod growth_tests;
 mod offers;
+mod pairs;
 mod plan;
 mod receivers;
 #[cfg(test)]

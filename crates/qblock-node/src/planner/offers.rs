@@ -1,6 +1,6 @@
 //! The offers that this node has made, and what their results say about receivers and groups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qblock_protocol::GroupId;
@@ -58,17 +58,32 @@ impl Offers {
         self.in_progress.iter().flat_map(Offer::iter_group_ids)
     }
 
+    pub fn has_failures(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
     /// Returns why the group's last move failed, until it may be retried.
     pub fn find_failure(&self, group_id: GroupId, now: Instant) -> Option<&str> {
         let failure = self.failures.get(&group_id)?;
         (now < failure.retry_time).then_some(&failure.reason)
     }
 
-    /// Returns the required slots that the offers in progress will make surplus.
-    pub fn count_outgoing_slots(&self, view: &NodeView<'_>) -> u32 {
+    fn iter_outgoing_ids(&self, view: &NodeView<'_>) -> impl Iterator<Item = GroupId> {
         (self.in_progress.iter())
             .filter(|offer| view.member == Some(offer.change.leaving))
             .flat_map(Offer::iter_group_ids)
+    }
+
+    /// Returns the groups that this node will leave through the offers in progress.
+    pub fn count_outgoing_groups(&self, view: &NodeView<'_>) -> u32 {
+        let groups = self.iter_outgoing_ids(view).filter_map(|id| view.state.get_group(id));
+        groups.filter(|group| view.member.is_some_and(|it| group.members.contains(&it))).count()
+            as u32
+    }
+
+    /// Returns the required slots that the offers in progress will make surplus.
+    pub fn count_outgoing_slots(&self, view: &NodeView<'_>) -> u32 {
+        self.iter_outgoing_ids(view)
             .filter(|&group_id| !view.queries.is_group_surplus(group_id))
             .map(|group_id| view.count_needed_slots(group_id))
             .sum()
@@ -80,8 +95,8 @@ impl Offers {
             self.idle_refusal_count -= MAX_IDLE_REFUSAL_COUNT;
             offer.prefers_idle_receiver = false;
         }
-        let is_offered =
-            offer.iter_group_ids().any(|id| self.iter_group_ids().any(|other| other == id));
+        let offered_ids = BTreeSet::from_iter(self.iter_group_ids());
+        let is_offered = offer.iter_group_ids().any(|id| offered_ids.contains(&id));
         assert!(!is_offered, "R6: offer={offer:?} overlaps in_progress={:?}", self.in_progress);
         offer.is_deferrable = offer.reason >= ChangeReason::Full
             && (offer.iter_group_ids().filter_map(|group_id| self.failures.get(&group_id)))

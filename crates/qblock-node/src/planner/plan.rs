@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qblock_protocol::message::change::{ChangeReason, Offer};
+use qblock_protocol::message::change::{ChangeReason, Offer, OfferStatus};
 use qblock_protocol::message::control::Candidate;
-use qblock_protocol::{FailureDomains, GroupId, Liveness, NodeMode, REPLICA_COUNT};
-use rand::SeedableRng;
+use qblock_protocol::{FailureDomains, GroupId, Liveness, Member, NodeMode, REPLICA_COUNT};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
 use super::backlog::Backlog;
@@ -19,11 +19,14 @@ use super::demand::{
     list_pressure_goals,
 };
 use super::estimate::ReclamationEstimate;
+use super::group_balance::GroupBalance;
 use super::growth::FillHistory;
 use super::offers::{OfferResult, Offers};
+use super::pairs::{Pairs, REPLICA_SETS_PER_NODE};
 use super::receivers::{BlockedReason, OfferRequest};
 use super::view::NodeView;
 use crate::MembershipConfig;
+use crate::group_shares::GroupShares;
 
 /// Heartbeat intervals without progress after which replacements no longer postpone relocation.
 const STALL_INTERVAL_COUNT: u32 = 60;
@@ -34,6 +37,10 @@ const MAX_OFFER_FACTOR: f64 = 4.0;
 const NODES_PER_OFFER_FACTOR: f64 = 8.0;
 /// At a lower rate for each receiver, more offers would only divide the cluster's budget further.
 const FULL_OFFER_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// Concurrent offers of a node that is far above its share of the groups. One remains for urgent moves.
+const BULK_OFFER_COUNT: usize = 3;
+/// Groups of a set that are examined for one batch of the group balance, between foreground requests.
+const MAX_EXAMINED_GROUP_COUNT: usize = 4096;
 
 /// The best prospect of each reason for which this node could start no further offer.
 pub(super) type BlockedReasons = BTreeMap<ChangeReason, BlockedReason>;
@@ -61,7 +68,12 @@ pub(super) struct Planner {
     pub(super) candidates: CandidateCache,
     pub(super) pressure: Pressure,
     pub(super) fill_history: FillHistory,
+    pairs: Pairs,
+    /// Belongs to the latest list of demands.
+    group_balance: Option<GroupBalance>,
     imbalance_time: Option<Instant>,
+    /// Time at which a receiver last answered an offer for balance with `Busy`.
+    rebalance_refusal_time: Option<Instant>,
     /// The limit on concurrent offers for the present replacements.
     replacement_offer_count: usize,
     random: SmallRng,
@@ -75,7 +87,10 @@ impl Planner {
             candidates: CandidateCache::default(),
             pressure: Pressure::None,
             fill_history: FillHistory::default(),
+            pairs: Pairs::default(),
+            group_balance: None,
             imbalance_time: None,
+            rebalance_refusal_time: None,
             replacement_offer_count: 0,
             random: SmallRng::seed_from_u64(seed),
         }
@@ -94,6 +109,13 @@ impl Planner {
         let receivers = self.candidates.receivers.as_mut();
         let receiver = receivers.and_then(|all| all.find_receiver(offer.change.joining));
         self.offers.handle_result(now, offer, result, receiver);
+        let status = result.as_ref().map(|(status, _)| status);
+        if status != Some(&OfferStatus::Completed) {
+            self.pairs.remove_receiver(offer.change.joining);
+        }
+        if offer.reason == ChangeReason::Rebalance && status == Some(&OfferStatus::Busy) {
+            self.rebalance_refusal_time = Some(now);
+        }
     }
 
     /// Call it when a move has completed or the topology has changed.
@@ -114,8 +136,14 @@ impl Planner {
         }
         self.update_replacement_offer_count(view, &demands);
         let (mut offers, mut blocked_reasons) = (Vec::new(), BlockedReasons::new());
-        while let Some(offer) = self.create_next_offer(view, &demands, &mut blocked_reasons) {
-            offers.push(self.offers.add_offer(offer));
+        loop {
+            let pair_count = self.pairs.len();
+            match self.create_next_offer(view, &demands, &mut blocked_reasons) {
+                Some(offer) => offers.push(self.offers.add_offer(offer)),
+                None if self.pairs.len() == pair_count => break,
+                // The set of a pair that has ended can have another receiver.
+                None => {}
+            }
             demands = self.list_demands(view);
             blocked_reasons.clear();
         }
@@ -179,14 +207,11 @@ impl Planner {
         self.fill_history.record_fill(view.now, space.get_fill(), max_report_age);
         let Some(member) = view.member else { return Vec::new() };
 
-        let rebalance_goal = (view.observations.cluster_space)
-            .and_then(|cluster| find_rebalance_goal(space, cluster, settings));
-        self.imbalance_time = rebalance_goal.map(|_| self.imbalance_time.unwrap_or(view.now));
-        let is_imbalance_new = view.is_recent(self.imbalance_time, self.config.rebalance_delay);
+        let rebalance_goals = self.list_rebalance_goals(view, member, space);
+        self.pairs.retain_local_sets(view.groups);
         let mut relocation_goals = list_pressure_goals(space, self.pressure, settings);
         let is_full = self.pressure == Pressure::Full || view.space.is_exhausted;
         relocation_goals.extend(find_empty_node_goal(space, is_full, settings));
-        relocation_goals.extend(rebalance_goal.filter(|_| !is_imbalance_new));
         // One batch at a time, until the remaining load no longer makes the node slow.
         let slow_goal = Goal::for_all_groups(ChangeReason::Slow, settings.low_water);
         relocation_goals.extend(view.observations.is_slow.then_some(slow_goal));
@@ -201,14 +226,46 @@ impl Planner {
         };
         let mut demands: Vec<_> = (view.groups.replica_sets().keys())
             .filter(|members| view.queries.is_trusted_member(members))
-            .flat_map(|&members| condition.list_demands(members))
+            .flat_map(|&members| match self.pairs.find_pair(&members, ChangeReason::Rebalance) {
+                Some(pair) => condition.list_demands(members, &[pair.goal]),
+                None => condition.list_demands(members, &rebalance_goals),
+            })
             .collect();
         // Members of one set that chose it at the same time would compete for its groups.
         demands.shuffle(&mut self.random);
+        let has_few_sets = view.groups.replica_sets().len() <= REPLICA_SETS_PER_NODE;
         demands.sort_by_cached_key(|demand| {
-            (demand.goal.reason, demand.goal.is_fallback, Reverse(estimate_risk(view, demand)))
+            let Goal { reason, is_fallback, .. } = demand.goal;
+            let is_new = self.pairs.find_pair(&demand.members, reason).is_none();
+            // Such a node would otherwise keep only its largest set, and so have two repair sources.
+            let split_size = (reason == ChangeReason::Rebalance && has_few_sets)
+                .then(|| view.groups.replica_sets()[&demand.members].len());
+            (reason, is_new, is_fallback, Reverse(estimate_risk(view, demand)), Reverse(split_size))
         });
         demands
+    }
+
+    /// Returns the goals for the group counts and the fills, once an imbalance has lasted.
+    fn list_rebalance_goals(
+        &mut self,
+        view: &NodeView<'_>,
+        member: Member,
+        space: LocalSpace,
+    ) -> Vec<Goal> {
+        let Some(cluster) = view.observations.cluster_space else { return Vec::new() };
+        let (shares, settings) = (GroupShares::compute(view.state), view.state.settings());
+        let outgoing_count = self.offers.count_outgoing_groups(view);
+        self.group_balance =
+            GroupBalance::new(shares, member.node_id, outgoing_count, space, cluster);
+        let has_empty_group = || view.groups.iter().any(|(id, _)| view.count_needed_slots(id) == 0);
+        let group_goal =
+            self.group_balance.as_ref().and_then(|it| it.find_goal(settings, has_empty_group));
+        let goals = Vec::from_iter(
+            group_goal.into_iter().chain(find_rebalance_goal(space, cluster, settings)),
+        );
+        self.imbalance_time = goals.first().map(|_| self.imbalance_time.unwrap_or(view.now));
+        let is_imbalance_new = view.is_recent(self.imbalance_time, self.config.rebalance_delay);
+        if is_imbalance_new { Vec::new() } else { goals }
     }
 
     /// Returns an offer for the first demand that has a receiver.
@@ -238,7 +295,17 @@ impl Planner {
             {
                 continue;
             }
-            match self.create_offer(view, demand) {
+            if self.offers.in_progress().len() >= self.get_max_offer_count(view, demand.goal) {
+                continue;
+            }
+            let result = self.create_offer(view, demand);
+            if !matches!(result, Ok(Some(_)))
+                && self.pairs.find_pair(&demand.members, demand.goal.reason).is_some()
+            {
+                self.pairs.remove_pair(&demand.members);
+                return None;
+            }
+            match result {
                 Ok(Some(mut offer)) => {
                     offer.prefers_idle_receiver &= !has_last_copy;
                     return Some(offer);
@@ -275,13 +342,21 @@ impl Planner {
         self.offers.in_progress().len() as f64 >= self.replacement_offer_count as f64 * share
     }
 
-    fn get_max_offer_count(&self, view: &NodeView<'_>, reason: ChangeReason) -> usize {
+    fn get_max_offer_count(&self, view: &NodeView<'_>, goal: Goal) -> usize {
         // Redundancy outranks balance, and receivers that cross high water during a repair would
         // otherwise pass its copies on to receivers that are about to cross it too.
         let stall_timeout = self.config.heartbeat_interval * STALL_INTERVAL_COUNT;
         let is_replacing = view.is_recent(self.candidates.get_replacement_time(), stall_timeout);
+        // Hundreds of senders can wait for a few new nodes, for hours.
+        let is_paused =
+            view.is_recent(self.rebalance_refusal_time, self.config.heartbeat_interval / 2);
+        let is_bulk = goal.balances_groups
+            && self.group_balance.as_ref().is_some_and(GroupBalance::is_far_above_share);
+        let reason = goal.reason;
         match reason {
             _ if reason >= ChangeReason::HighWater && is_replacing => 0,
+            ChangeReason::Rebalance if is_paused => 0,
+            ChangeReason::Rebalance if is_bulk => BULK_OFFER_COUNT,
             _ if reason > ChangeReason::HighWater => 1,
             ChangeReason::Replacement => self.replacement_offer_count,
             _ => self.config.max_concurrent_batches,
@@ -293,10 +368,14 @@ impl Planner {
         view: &NodeView<'_>,
         demand: Demand,
     ) -> Result<Option<Offer>, BlockedReason> {
-        if self.offers.in_progress().len() >= self.get_max_offer_count(view, demand.goal.reason) {
+        let Demand { goal, members, .. } = demand;
+        if goal.balances_groups && self.group_balance.is_none() {
             return Ok(None);
         }
         let (state, groups) = (view.state, self.list_movable_groups(view, &demand)?);
+        let group_ids = &view.groups.replica_sets()[&members];
+        let offered_count =
+            self.offers.iter_group_ids().filter(|id| group_ids.contains(id)).count();
         let Some(&group) = groups.first().and_then(|&(group_id, _)| state.get_group(group_id))
         else {
             return Ok(None);
@@ -305,6 +384,9 @@ impl Planner {
             demand,
             group,
             groups: &groups,
+            set_group_count: group_ids.len() - offered_count,
+            pair: self.pairs.find_pair(&members, goal.reason),
+            balance: self.group_balance.as_ref().filter(|_| goal.balances_groups),
             source: self.get_local_space(view),
             node_group_count: view.state.group_count() as usize * REPLICA_COUNT
                 / view.state.iter_nodes().count(),
@@ -328,21 +410,38 @@ impl Planner {
             }
             receivers.add_draining_receiver(entry.to_member());
         }
-        receivers.create_offer(&request, view.now, &mut self.random).map(Some)
+        let (offer, pair) = receivers.create_offer(&request, view.now, &mut self.random)?;
+        if goal.keeps_receiver() {
+            self.pairs.record_offer(members, pair, &offer);
+        }
+        Ok(Some(offer))
     }
 
     /// Returns the demand's groups with their slot counts, the riskiest and then the largest first.
     fn list_movable_groups(
-        &self,
+        &mut self,
         view: &NodeView<'_>,
         demand: &Demand,
     ) -> Result<Vec<(GroupId, u32)>, BlockedReason> {
         let offered_ids = BTreeSet::from_iter(self.offers.iter_group_ids());
-        let mut groups: Vec<_> = (view.groups.replica_sets()[&demand.members]
-            .difference(&offered_ids))
-        .map(|&group_id| (group_id, view.queries.get_group_counts(group_id)))
-        .filter(|(_, counts)| counts.count_needed_slots() > 0 || demand.goal.excess_slots.is_none())
-        .collect();
+        let group_ids = &view.groups.replica_sets()[&demand.members];
+        let Goal { excess_slots, balances_groups, .. } = demand.goal;
+        // The members of a set start at different groups, so that they rarely move the same one.
+        let (start_id, max_count) = match (group_ids.first(), group_ids.last()) {
+            (Some(first), Some(last)) if balances_groups => {
+                let index = self.random.random_range(first.get()..=last.get());
+                (GroupId::new(index), MAX_EXAMINED_GROUP_COUNT)
+            }
+            _ => (GroupId::ZERO, usize::MAX),
+        };
+        let mut groups: Vec<_> = (group_ids.range(start_id..).chain(group_ids.range(..start_id)))
+            .filter(|group_id| !offered_ids.contains(group_id))
+            .take(max_count)
+            .map(|&group_id| (group_id, view.queries.get_group_counts(group_id)))
+            .filter(|(_, counts)| {
+                counts.count_needed_slots() > 0 || excess_slots.is_none() || balances_groups
+            })
+            .collect();
         let group_count = groups.len();
         groups.retain(|&(group_id, _)| {
             self.offers.find_failure(group_id, view.now).is_none()
@@ -351,7 +450,10 @@ impl Planner {
         if groups.is_empty() && group_count > 0 {
             return Err(BlockedReason::Busy);
         }
-        groups.sort_by_key(|(_, counts)| Reverse((counts.incomplete_count, counts.slot_count)));
+        groups.sort_by_key(|(_, counts)| match balances_groups {
+            true => Reverse((0, counts.count_needed_slots())),
+            false => Reverse((counts.incomplete_count, counts.slot_count)),
+        });
         Ok(groups.into_iter().map(|(id, counts)| (id, counts.count_needed_slots())).collect())
     }
 }

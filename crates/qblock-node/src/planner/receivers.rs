@@ -7,10 +7,12 @@ use qblock_protocol::{
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::demand::{Demand, Goal, LocalSpace};
+use super::group_balance::{GroupBalance, select_proportional_batch};
+use super::pairs::{Pair, compute_pair_size};
 use super::view::NodeQueries;
 use crate::space_report::convert_slots_to_bytes;
 
@@ -19,6 +21,10 @@ use crate::space_report::convert_slots_to_bytes;
 const MAX_PARTNER_COUNT: usize = 32;
 /// Factor on a receiver's weight for each pair of partners that it would add above the limit.
 const NEW_PARTNER_WEIGHT: f64 = 1e-3;
+/// A receiver avoids sharing more than one in this many of its groups with one partner, which would
+/// have to supply them all after its loss. That outranks the limit on partners.
+const GROUPS_PER_SHARED_GROUP: usize = 8;
+const CONCENTRATION_WEIGHT: f64 = NEW_PARTNER_WEIGHT * NEW_PARTNER_WEIGHT * NEW_PARTNER_WEIGHT;
 /// Factor on the weight of a receiver that is fuller than the mean.
 const ABOVE_MEAN_WEIGHT: f64 = 0.1;
 /// Batches are small, so that the groups of one node spread over many receivers.
@@ -64,8 +70,18 @@ pub(super) enum BlockedReason {
     Busy,
 }
 
-/// For each node, the nodes with which it shares a group.
-pub(super) type Partners = FxHashMap<NodeId, FxHashSet<NodeId>>;
+/// For each node, the number of groups that it shares with each other node, unless that is zero.
+pub(super) type Partners = FxHashMap<NodeId, FxHashMap<NodeId, usize>>;
+
+pub(super) fn add_shared_groups(
+    partners: &mut Partners,
+    [first, second]: [NodeId; 2],
+    count: usize,
+) {
+    for (node_id, other_id) in [(first, second), (second, first)] {
+        *partners.entry(node_id).or_default().entry(other_id).or_default() += count;
+    }
+}
 
 pub(super) struct Receivers {
     receivers: Vec<Receiver>,
@@ -81,6 +97,12 @@ pub(super) struct OfferRequest<'a> {
     pub group: GroupEntry,
     /// The movable groups with their slot counts, in order of preference. Not empty.
     pub groups: &'a [(GroupId, u32)],
+    /// The groups of the replica set that are not offered yet, which can be more than `groups`.
+    pub set_group_count: usize,
+    /// The receiver of the set's previous batch, if the next one must go there too.
+    pub pair: Option<Pair>,
+    /// Set if the goal balances groups.
+    pub balance: Option<&'a GroupBalance>,
     pub source: LocalSpace,
     /// The groups of an average node.
     pub node_group_count: usize,
@@ -91,6 +113,37 @@ pub(super) struct OfferRequest<'a> {
 }
 
 impl OfferRequest<'_> {
+    /// Returns the limits of the batches to `receiver`, or `None` if it takes none.
+    fn find_pair(&self, receiver: &Receiver) -> Option<Pair> {
+        let (goal, joining) = (self.demand.goal, receiver.member);
+        let pair = match (self.pair, self.balance) {
+            (Some(pair), Some(balance)) => {
+                let max_count = balance.count_movable_groups(receiver);
+                Pair { remaining_count: pair.remaining_count.min(max_count), ..pair }
+            }
+            (Some(pair), None) => pair,
+            (None, Some(balance)) => {
+                let data_count = self.groups.partition_point(|&(_, slot_count)| slot_count > 0);
+                let (_, min_slots) = self.groups[data_count.saturating_sub(1)];
+                balance.create_pair(goal, self.set_group_count, min_slots, receiver)?
+            }
+            (None, None) => {
+                let size = compute_pair_size(self.set_group_count, self.node_group_count);
+                Pair { joining, goal, remaining_count: size }
+            }
+        };
+        (pair.remaining_count > 0).then_some(pair)
+    }
+
+    /// Returns whether `receiver` is expected to take a group of `slot_count` slots.
+    fn is_receiver_suitable(&self, receiver: &Receiver, slot_count: u32) -> bool {
+        self.find_pair(receiver).is_some_and(|Pair { goal, .. }| {
+            let request = Self { demand: Demand { goal, ..self.demand }, ..*self };
+            (!goal.balances_groups || Some(slot_count) <= goal.excess_slots)
+                && request.is_admitted(receiver, slot_count)
+        })
+    }
+
     fn get_write_limit(&self, receiver: &Receiver) -> f64 {
         let capacity_slots = receiver.space.capacity_bytes / BLOCK_BYTES as u64;
         self.queries.compute_write_limit(capacity_slots.try_into().unwrap_or(u32::MAX))
@@ -155,7 +208,12 @@ impl OfferRequest<'_> {
     }
 
     /// Returns the groups that fit the receiver and the goal, or else only `smallest`.
-    fn select_batch(&self, receiver: &Receiver, smallest: (GroupId, u32)) -> Vec<(GroupId, u32)> {
+    fn select_batch(
+        &self,
+        receiver: &Receiver,
+        pair: Pair,
+        smallest: (GroupId, u32),
+    ) -> Vec<(GroupId, u32)> {
         let batch_count = match self.demand.goal.reason {
             ChangeReason::Replacement if !self.is_rejoin(receiver) => {
                 REPLACEMENT_BATCHES_PER_CAPACITY
@@ -165,6 +223,15 @@ impl OfferRequest<'_> {
         let max_bytes = MAX_BATCH_BYTES.min(receiver.space.capacity_bytes / batch_count);
         let excess_slots = self.demand.goal.excess_slots.unwrap_or(u32::MAX);
         let [min_count, max_count] = BATCH_GROUP_LIMITS;
+        if let Some(balance) = self.balance {
+            return select_proportional_batch(
+                self.groups,
+                pair.remaining_count.min(max_count),
+                (max_bytes / BLOCK_BYTES as u64) as u32,
+                balance.compute_group_slots(receiver),
+                |slot_count| slot_count <= excess_slots && self.is_admitted(receiver, slot_count),
+            );
+        }
         let group_count =
             (self.node_group_count / BATCHES_PER_GROUP_COUNT).clamp(min_count, max_count);
         let (mut batch, mut batch_slots) = (Vec::new(), 0);
@@ -235,7 +302,7 @@ impl Receivers {
         (free_bytes / (sender_count.max(1) * BLOCK_BYTES) as f64) as u32
     }
 
-    /// Returns an offer, and counts its slots as reserved on the receiver.
+    /// Returns an offer with the pair that it belongs to, and counts its slots as reserved on the receiver.
     ///
     /// The receiver is drawn at random in proportion to its free space, because many nodes choose
     /// from the same reports at once and would all pick the emptiest.
@@ -244,12 +311,13 @@ impl Receivers {
         request: &OfferRequest<'_>,
         now: Instant,
         random: &mut impl Rng,
-    ) -> Result<Offer, BlockedReason> {
+    ) -> Result<(Offer, Pair), BlockedReason> {
         let Demand { goal, leaving, members } = request.demand;
         let smallest = request.groups.iter().copied().min_by_key(|&(_, slot_count)| slot_count);
         let smallest @ (_, min_slots) = smallest.expect("request.groups is not empty");
 
         let mut eligible: Vec<&Receiver> = self.receivers.iter().collect();
+        eligible.retain(|receiver| request.pair.is_none_or(|it| it.joining == receiver.member));
         eligible.retain(|receiver| {
             let change = ReplicaSetChange { leaving, joining: receiver.member };
             !members.contains(&receiver.member)
@@ -260,11 +328,12 @@ impl Receivers {
             return Err(BlockedReason::NoFailureDomain);
         }
         eligible.retain(|receiver| !request.is_too_small(receiver));
-        let (mut eligible, refusing): (Vec<_>, Vec<_>) =
-            eligible.into_iter().partition(|receiver| request.is_admitted(receiver, min_slots));
+        let (mut eligible, refusing): (Vec<_>, Vec<_>) = eligible
+            .into_iter()
+            .partition(|receiver| request.is_receiver_suitable(receiver, min_slots));
         if eligible.is_empty() {
-            let is_withheld =
-                refusing.iter().any(|receiver| request.has_withheld_space(receiver, min_slots));
+            let is_withheld = !goal.balances_groups
+                && refusing.iter().any(|receiver| request.has_withheld_space(receiver, min_slots));
             return Err(if is_withheld {
                 BlockedReason::SpaceWithheld
             } else {
@@ -289,17 +358,22 @@ impl Receivers {
         let receiver = *eligible
             .choose_weighted(random, |receiver| {
                 let free_fraction = mark.min(goal.max_fill) - receiver.get_fill_with(min_slots);
-                self.compute_weight(&request.demand, receiver, free_fraction)
+                let free_bytes = (free_fraction * receiver.space.capacity_bytes as f64).max(1.0);
+                let size =
+                    request.balance.map_or(free_bytes, |it| it.get_deficit(receiver).max(1.0));
+                size * self.compute_weight_factor(request, receiver)
             })
             .map_err(|_| BlockedReason::Busy)?;
 
         // Other nodes may have filled the receiver since its report. It then refuses to cross the
         // mark, so a repair causes no relocation while other receivers have free space.
+        let pair = request.find_pair(receiver).expect("the receiver is suitable");
         let mut request = *request;
+        request.demand.goal = pair.goal;
         if goal.reason == ChangeReason::Replacement && !request.is_rejoin(receiver) {
             request.demand.goal.max_fill = mark;
         }
-        let groups = request.select_batch(receiver, smallest);
+        let groups = request.select_batch(receiver, pair, smallest);
         let change = ReplicaSetChange { leaving, joining: receiver.member };
         let prefers_idle_receiver =
             goal.reason == ChangeReason::Replacement && !request.is_rejoin(receiver);
@@ -317,28 +391,42 @@ impl Receivers {
             space.reserved_bytes = space.reserved_bytes.saturating_add(offered_bytes);
             space.available_bytes = space.available_bytes.saturating_sub(offered_bytes);
         }
-        Ok(offer)
+        if goal.keeps_receiver() {
+            for node_id in request.demand.iter_remaining_ids() {
+                add_shared_groups(
+                    &mut self.partners,
+                    [node_id, change.joining.node_id],
+                    offer.groups.len(),
+                );
+            }
+        }
+        Ok((offer, pair))
     }
 
-    /// `free_fraction` is the fraction of its capacity that the receiver has left after the move.
-    fn compute_weight(&self, demand: &Demand, receiver: &Receiver, free_fraction: f64) -> f64 {
+    fn compute_weight_factor(&self, request: &OfferRequest<'_>, receiver: &Receiver) -> f64 {
+        let demand = &request.demand;
         let find_saturated = |node_id| {
             self.partners.get(&node_id).filter(|partners| partners.len() >= MAX_PARTNER_COUNT)
         };
         let receiver_id = receiver.member.node_id;
-        let excess_pair_count = (demand.members.iter().filter(|&&member| member != demand.leaving))
-            .filter(|member| {
-                find_saturated(receiver_id)
-                    .is_some_and(|partners| !partners.contains(&member.node_id))
-                    || find_saturated(member.node_id).is_some_and(|partners| {
-                        !partners.contains(&receiver_id) && self.partners.contains_key(&receiver_id)
+        let excess_pair_count = demand
+            .iter_remaining_ids()
+            .filter(|node_id| {
+                find_saturated(receiver_id).is_some_and(|partners| !partners.contains_key(node_id))
+                    || find_saturated(*node_id).is_some_and(|partners| {
+                        !partners.contains_key(&receiver_id)
+                            && self.partners.contains_key(&receiver_id)
                     })
             })
             .count();
+        let max_shared_count = request.node_group_count / GROUPS_PER_SHARED_GROUP;
+        let is_concentrated = demand.goal.keeps_receiver()
+            && self.partners.get(&receiver_id).is_some_and(|partners| {
+                demand.iter_remaining_ids().any(|id| partners.get(&id) > Some(&max_shared_count))
+            });
+        let concentration_weight = if is_concentrated { CONCENTRATION_WEIGHT } else { 1.0 };
         let fill_weight =
             if receiver.space.get_fill() > self.mean_fill { ABOVE_MEAN_WEIGHT } else { 1.0 };
-        (free_fraction * receiver.space.capacity_bytes as f64).max(1.0)
-            * fill_weight
-            * NEW_PARTNER_WEIGHT.powi(excess_pair_count as i32)
+        fill_weight * concentration_weight * NEW_PARTNER_WEIGHT.powi(excess_pair_count as i32)
     }
 }

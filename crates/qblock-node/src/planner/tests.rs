@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_protocol::message::change::{ChangeReason, OfferStatus};
 use qblock_protocol::message::control::{Candidate, SpaceReport};
 use qblock_protocol::{
-    ClusterState, GroupEntry, GroupEpoch, GroupId, Liveness, NodeEntry, NodeId, NodeMode, Revision,
+    ClusterState, GroupEntry, GroupEpoch, GroupId, Liveness, NodeEntry, NodeId, Revision,
     StateUpdate,
 };
 use qblock_store::EntryCounts;
@@ -18,7 +18,7 @@ use super::view::{NodeQueries, NodeView, Observations, StoreSpace};
 use crate::MembershipConfig;
 use crate::local_groups::{LocalGroups, ReplicaSet};
 use crate::space_report::convert_slots_to_bytes;
-use crate::test_support::create_member;
+use crate::test_support::{create_member, create_node_entry};
 
 const GROUP_COUNT: u32 = 20;
 const GROUP_SLOTS: u32 = 50;
@@ -63,20 +63,8 @@ impl Fixture {
     fn new(capacity_slots: u32, receivers: &[(u32, u32)], third_liveness: Liveness) -> Self {
         let revision = Revision::new(1);
         let nodes = (0..5).map(|index| NodeEntry {
-            configured_quota_bytes: None,
-            witness_ids: Default::default(),
-            witness_revision: Revision::ZERO,
-            position: None,
-            revision,
-            node_id: create_member(index).node_id,
-            incarnation: create_member(index).incarnation,
-            name: format!("node-{index}"),
-            address: String::new(),
-            host: format!("host-{index}"),
-            rack: format!("rack-{index}"),
-            quota_bytes: 0,
-            mode: NodeMode::Active,
             liveness: if index == 3 { third_liveness } else { Liveness::Up },
+            ..create_node_entry(index, index)
         });
         let entries = Vec::from_iter((0..GROUP_COUNT).map(|index| {
             let members = [0, 1, 2 + index % 2].map(create_member);

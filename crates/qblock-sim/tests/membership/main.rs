@@ -8,6 +8,7 @@ mod cluster_restore;
 mod damaged_write;
 mod full_member;
 mod full_table;
+mod growth;
 mod limited_space;
 mod planner;
 mod priority;
