@@ -5,13 +5,14 @@
 //! therefore has a description of its own.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::OFlags;
 
+use crate::location::FileLocation;
 use crate::operation::Operation;
 use crate::{Durability, MAX_DURABLE_WRITES};
 
@@ -20,28 +21,6 @@ pub(crate) struct Descriptors {
     /// One is in use while an operation holds a clone of it.
     durable: Vec<Arc<File>>,
     pub(crate) location: Arc<FileLocation>,
-}
-
-pub(crate) struct FileLocation {
-    path: PathBuf,
-    /// The file's device and inode number.
-    file_id: (u64, u64),
-}
-
-impl FileLocation {
-    /// Fails if the path names no file or another one. Any other error is no evidence of that.
-    pub(crate) fn check_path(&self) -> io::Result<()> {
-        let is_detached = match self.path.metadata() {
-            Ok(metadata) => (metadata.dev(), metadata.ino()) != self.file_id,
-            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
-        };
-        if is_detached {
-            let message =
-                format!("{:?} was deleted, moved or replaced while it was open", self.path);
-            return Err(io::Error::new(ErrorKind::NotFound, message));
-        }
-        Ok(())
-    }
 }
 
 impl Descriptors {
@@ -60,9 +39,8 @@ impl Descriptors {
         let hold_lock = |file: File| file.lock_shared().map(|()| Arc::new(file));
         let shared = hold_lock(shared)?;
         let durable = (0..MAX_DURABLE_WRITES).map(|_| hold_lock(options.open(path)?));
-        let (durable, metadata) = (durable.collect::<io::Result<_>>()?, shared.metadata()?);
-        let location =
-            FileLocation { path: path.into(), file_id: (metadata.dev(), metadata.ino()) };
+        let durable = durable.collect::<io::Result<_>>()?;
+        let location = FileLocation::new(path, &shared)?;
         Ok(Self { shared, durable, location: location.into() })
     }
 

@@ -101,7 +101,11 @@ impl Disk for Directory {
     }
 
     fn check_paths(&self) -> IoFuture<()> {
-        let locations = Vec::from_iter(self.files.borrow().values().map(|it| it.location.clone()));
+        let files = self.files.borrow();
+        if files.values().all(|it| it.location.is_confirmed_by_cache()) {
+            return Box::pin(async { Ok(()) });
+        }
+        let locations = Vec::from_iter(files.values().map(|it| it.location.clone()));
         let task = spawn_blocking(move || locations.iter().try_for_each(|it| it.check_path()));
         Box::pin(async { task.await? })
     }

@@ -55,12 +55,12 @@ pub trait File {
     /// Reads exactly `length_bytes`. Holes and bytes past the end of the file read as zeros.
     fn read(&self, offset_bytes: u64, length_bytes: usize) -> IoFuture<AlignedBuffer>;
 
-    /// Writes the concatenation of `parts`, extending the file if needed. The call copies them, so
-    /// only their total length must be aligned.
+    /// Writes the concatenation of `parts`, extending the file if needed. Only their total length
+    /// must be aligned. They are copied, except for one from [`build_write_data`](crate::build_write_data).
     fn write_vectored(
         &self,
         offset_bytes: u64,
-        parts: &[&[u8]],
+        parts: &[&Bytes],
         durability: Durability,
     ) -> IoFuture<()>;
 

@@ -9,6 +9,7 @@ mod buffer;
 mod descriptors;
 mod directory;
 mod interface;
+mod location;
 #[cfg(feature = "memory")]
 mod memory;
 mod operation;
@@ -29,3 +30,4 @@ pub use memory::{DiskSnapshot, MemoryDisk};
 #[cfg(feature = "mimalloc")]
 pub use prefault::start_heap_prefaulting;
 pub use watched::{OperationCounts, WatchedDisk};
+pub use write_arena::build_write_data;

@@ -5,11 +5,8 @@ use std::io;
 
 use bytes::{BufMut, Bytes};
 
-use crate::write_arena::copy_to_arena;
+use crate::write_arena::{build_write_data, is_directly_writable};
 use crate::{ALIGNMENT_BYTES, AlignedBuffer, Durability, File, IoFuture};
-
-/// Smaller writes need few descriptors, so a node that makes only those maps no huge page.
-const MIN_ARENA_WRITE_BYTES: usize = 16 << 10;
 
 /// A file operation that owns its buffer until it completes.
 pub(crate) enum Operation {
@@ -105,21 +102,21 @@ impl<F: RawFile> File for F {
     fn write_vectored(
         &self,
         offset_bytes: u64,
-        parts: &[&[u8]],
+        parts: &[&Bytes],
         durability: Durability,
     ) -> IoFuture<()> {
         let length_bytes = parts.iter().map(|part| part.len()).sum();
-        let is_large = length_bytes >= MIN_ARENA_WRITE_BYTES;
-        let data = if F::USES_DMA && is_large && length_bytes % ALIGNMENT_BYTES == 0 {
-            match copy_to_arena(parts, length_bytes) {
-                Ok(data) => data,
-                Err(error) => return Box::pin(future::ready(Err(error))),
-            }
-        } else {
-            let mut buffer = AlignedBuffer::for_overwrite(length_bytes);
-            let mut destination = &mut buffer[..];
+        let copy_parts = |mut destination: &mut [u8]| {
             parts.iter().for_each(|part| destination.put_slice(part));
-            buffer.into_bytes()
+        };
+        let data = match parts {
+            &[part] if F::USES_DMA && is_directly_writable(part) => part.clone(),
+            _ if F::USES_DMA => build_write_data(length_bytes, copy_parts),
+            _ => {
+                let mut buffer = AlignedBuffer::for_overwrite(length_bytes);
+                copy_parts(&mut buffer);
+                buffer.into_bytes()
+            }
         };
         validate_and_submit(self, Operation::Write { offset_bytes, data, durability }, drop)
     }

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::io;
 use std::rc::Rc;
 
+use bytes::Bytes;
+
 use crate::{AlignedBuffer, Disk, Durability, File, IoFuture};
 
 /// The operations of one kind since the disk was wrapped.
@@ -59,7 +61,7 @@ impl File for WatchedFile {
     fn write_vectored(
         &self,
         offset_bytes: u64,
-        parts: &[&[u8]],
+        parts: &[&Bytes],
         durability: Durability,
     ) -> IoFuture<()> {
         let write = self.file.write_vectored(offset_bytes, parts, durability);

@@ -8,9 +8,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::{io, slice};
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use memmap2::{Advice, MmapMut, MmapRaw};
 
+use crate::{ALIGNMENT_BYTES, AlignedBuffer};
+
+/// Smaller writes need few descriptors, so a node that makes only those maps no huge page.
+const MIN_ARENA_WRITE_BYTES: usize = 16 << 10;
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Regions that one thread keeps for reuse.
 const MAX_REGION_COUNT: usize = 8;
@@ -37,16 +41,34 @@ thread_local! {
     static ARENA: RefCell<WriteArena> = RefCell::default();
 }
 
-/// Returns the concatenation of `parts`, whose total length is `length_bytes`, a multiple of the
-/// page size. The result keeps a whole region from being reused, so it must be short-lived.
+/// Returns `length_bytes` in memory from which a file writes without a copy. `fill_data` must
+/// overwrite all of it. The result can keep a region from being reused, so it must be short-lived.
 #[allow(unsafe_code)]
-pub(crate) fn copy_to_arena(parts: &[&[u8]], length_bytes: usize) -> io::Result<Bytes> {
-    let allocation = ARENA.with_borrow_mut(|arena| arena.allocate_range(length_bytes))?;
+pub fn build_write_data(length_bytes: usize, fill_data: impl FnOnce(&mut [u8])) -> Bytes {
+    let is_large =
+        length_bytes >= MIN_ARENA_WRITE_BYTES && length_bytes.is_multiple_of(ALIGNMENT_BYTES);
+    // If the kernel refuses a region, the heap serves the write, which only costs speed.
+    let allocate = || ARENA.with_borrow_mut(|arena| arena.allocate_range(length_bytes)).ok();
+    let Some(allocation) = is_large.then(allocate).flatten() else {
+        let mut buffer = AlignedBuffer::for_overwrite(length_bytes);
+        fill_data(&mut buffer);
+        return buffer.into_bytes();
+    };
     let address = allocation.mapping.as_mut_ptr().wrapping_add(allocation.range.start);
     // SAFETY: the range is inside the mapping, and no other allocation that still exists overlaps it.
-    let mut destination = unsafe { slice::from_raw_parts_mut(address, length_bytes) };
-    parts.iter().for_each(|part| destination.put_slice(part));
-    Ok(Bytes::from_owner(allocation))
+    fill_data(unsafe { slice::from_raw_parts_mut(address, length_bytes) });
+    Bytes::from_owner(allocation)
+}
+
+/// Returns whether `data` is aligned, and is small or in the calling thread's arena.
+pub(crate) fn is_directly_writable(data: &[u8]) -> bool {
+    let address = data.as_ptr().addr();
+    let contains_data = |region: &Region| {
+        region.aligned_range.contains(&address.wrapping_sub(region.mapping.as_ptr().addr()))
+    };
+    address.is_multiple_of(ALIGNMENT_BYTES)
+        && (data.len() < MIN_ARENA_WRITE_BYTES
+            || ARENA.with_borrow(|arena| arena.regions.iter().any(contains_data)))
 }
 
 /// Unmaps the calling thread's regions, each as soon as its writes have ended.
@@ -105,15 +127,21 @@ impl AsRef<[u8]> for Allocation {
 mod tests {
     use std::collections::VecDeque;
 
-    use super::{HUGE_PAGE_BYTES, copy_to_arena};
+    use super::{
+        AlignedBuffer, Bytes, HUGE_PAGE_BYTES, MIN_ARENA_WRITE_BYTES, build_write_data,
+        is_directly_writable,
+    };
+
+    fn copy_to_arena(data: &[u8]) -> Bytes {
+        build_write_data(data.len(), |destination| destination.copy_from_slice(data))
+    }
 
     #[test]
     fn keeps_each_copy_intact_until_it_is_dropped() {
         let mut copies = VecDeque::new();
         for index in 1..200usize {
             let expected = vec![index as u8; index * 7919 % (3 * HUGE_PAGE_BYTES / 8192) * 4096];
-            let (first, second) = expected.split_at(expected.len() / 3);
-            copies.push_back((copy_to_arena(&[first, second], expected.len()).unwrap(), expected));
+            copies.push_back((copy_to_arena(&expected), expected));
             while copies.len() > index % 32 {
                 let (copy, expected) = copies.remove(index * 13 % copies.len()).unwrap();
                 assert!(copy == expected && copy.as_ptr().addr() % 4096 == 0, "index={index}");
@@ -123,7 +151,17 @@ mod tests {
 
     #[test]
     fn reuses_region_after_its_last_copy_is_dropped() {
-        let get_address = || copy_to_arena(&[&[1; 4096]], 4096).unwrap().as_ptr();
+        let get_address = || copy_to_arena(&[1; MIN_ARENA_WRITE_BYTES]).as_ptr();
         assert_eq!(get_address(), get_address());
+    }
+
+    #[test]
+    fn needs_copy_of_unaligned_data_and_of_large_data_on_heap() {
+        let heap = AlignedBuffer::zeroed(MIN_ARENA_WRITE_BYTES);
+        let arena = copy_to_arena(&heap);
+
+        let results = [&arena, &heap[..4096], &arena[1..], &heap].map(is_directly_writable);
+
+        assert_eq!(results, [true, true, false, false]);
     }
 }

@@ -69,7 +69,7 @@ impl StoreFile {
 
     /// Writes an item of `group_adjacent_extents`.
     pub async fn write_run(&self, run: &[Extent], durability: Durability) -> io::Result<()> {
-        let parts: SmallVec<[&[u8]; 16]> = run.iter().map(|(_, data)| &data[..]).collect();
+        let parts: SmallVec<[&Bytes; 16]> = run.iter().map(|(_, data)| data).collect();
         self.retrier.run_write(|| self.file.write_vectored(run[0].0, &parts, durability)).await
     }
 

@@ -1,10 +1,14 @@
 //! Log frames: page-aligned batches of entries that are kept or lost as a whole.
 
+use std::mem;
 use std::ops::Range;
 
-use bytes::{Bytes, BytesMut};
+use bytes::{BufMut, Bytes};
 use postcard::ser_flavors::Flavor;
-use qblock_protocol::PAGE_BYTES;
+use qblock_disk::build_write_data;
+use qblock_protocol::shared_payload::take_payload;
+use qblock_protocol::{PAGE_BYTES, ZERO_PAGE};
+use smallvec::SmallVec;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -16,7 +20,7 @@ pub(crate) const FRAME_HEADER_BYTES: usize = size_of::<StoredHeader>();
 pub(crate) const PAGE_DATA_BYTES: usize = PAGE_BYTES / SECTOR_BYTES * SECTOR_DATA_BYTES;
 
 /// Most frames fit without a reallocation.
-const INITIAL_FRAME_BYTES: usize = 64 << 10;
+const INITIAL_METADATA_BYTES: usize = 4 << 10;
 
 /// Set in the stored `body_bytes` if the body starts with a [`RowDigest`].
 const HAS_ROW_DIGEST: u32 = 1 << 31;
@@ -109,35 +113,38 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// The next frame. Entries are encoded directly into its sectors, around their trailers.
+/// The next frame. Its payloads are shared until [`Self::finish`] copies them into its sectors.
 pub(crate) struct FrameBuilder {
-    sectors: Vec<u8>,
-    body_bytes: usize,
+    /// The header, the row digest and the entries, without `payloads`.
+    metadata: Vec<u8>,
+    /// Each payload, with the length of the `metadata` before it.
+    payloads: SmallVec<[(usize, Bytes); 8]>,
+    payload_bytes: usize,
 }
 
 impl Default for FrameBuilder {
     fn default() -> Self {
-        let mut sectors = Vec::with_capacity(INITIAL_FRAME_BYTES);
-        sectors.resize(FRAME_HEADER_BYTES + ROW_DIGEST_BYTES, 0);
-        Self { sectors, body_bytes: ROW_DIGEST_BYTES }
+        let mut metadata = Vec::with_capacity(INITIAL_METADATA_BYTES);
+        metadata.resize(FRAME_HEADER_BYTES + ROW_DIGEST_BYTES, 0);
+        Self { metadata, payloads: SmallVec::new(), payload_bytes: 0 }
     }
 }
 
 impl FrameBuilder {
     pub fn body_bytes(&self) -> usize {
-        self.body_bytes
+        self.metadata.len() - FRAME_HEADER_BYTES + self.payload_bytes
     }
 
     /// Returns the frame's length in the log.
     pub fn count_stored_bytes(&self) -> u64 {
-        Frame::compute_stored_bytes(self.body_bytes) as u64
+        Frame::compute_stored_bytes(self.body_bytes()) as u64
     }
 
     /// Returns the entry's encoded length.
     pub fn append_entry(&mut self, entry: &LogEntry) -> usize {
-        let start_bytes = self.body_bytes;
+        let start_bytes = self.body_bytes();
         postcard::serialize_with_flavor(entry, &mut *self).expect("appending cannot fail");
-        self.body_bytes - start_bytes
+        self.body_bytes() - start_bytes
     }
 
     /// Returns the offset and content of each of `extents`, which must total the stored length.
@@ -149,25 +156,57 @@ impl FrameBuilder {
     ) -> Vec<(u64, Bytes)> {
         let stored = StoredHeader {
             open_count: header.open_count.into(),
-            body_bytes: (self.body_bytes as u32 | HAS_ROW_DIGEST).into(),
+            body_bytes: (self.body_bytes() as u32 | HAS_ROW_DIGEST).into(),
             salt: salt.into(),
             position: header.position.into(),
             last_sequence: header.last_sequence.0.into(),
             proven_sequence: header.proven_sequence.0.into(),
         };
-        self.sectors[..FRAME_HEADER_BYTES].copy_from_slice(stored.as_bytes());
+        self.metadata[..FRAME_HEADER_BYTES].copy_from_slice(stored.as_bytes());
         let RowDigest(digest) = header.row_digest.expect("a new frame has a row digest");
-        self.sectors[FRAME_HEADER_BYTES..][..ROW_DIGEST_BYTES].copy_from_slice(&digest);
-        self.sectors.resize(self.count_stored_bytes() as usize, 0);
-        let mut sectors = BytesMut::from(Bytes::from(self.sectors));
-        let stamp_extent = |extent: Range<u64>| {
-            let mut part = sectors.split_to((extent.end - extent.start) as usize);
-            header.to_stamp().encode(&mut part, extent.start, salt);
-            (extent.start, part.freeze())
+        self.metadata[FRAME_HEADER_BYTES..][..ROW_DIGEST_BYTES].copy_from_slice(&digest);
+        let (mut parts, mut part) = (self.iter_parts(), &[][..]);
+        let mut fill_sector = |mut destination: &mut [u8]| {
+            while !destination.is_empty() {
+                if part.is_empty() {
+                    part = parts.next().unwrap_or(&ZERO_PAGE);
+                }
+                let copied_bytes = part.len().min(destination.len());
+                destination.put_slice(&part[..copied_bytes]);
+                part = &part[copied_bytes..];
+            }
         };
-        let parts = extents.into_iter().map(stamp_extent).collect();
-        assert!(sectors.is_empty(), "the log has no space for header={header:?}");
-        parts
+        let build_extent = |Range { start, end }: Range<u64>| {
+            let sectors = build_write_data((end - start) as usize, |sectors| {
+                // A page is still in the processor's cache when its checksums are computed.
+                for (page, offset_bytes) in
+                    sectors.chunks_mut(PAGE_BYTES).zip((start..).step_by(PAGE_BYTES))
+                {
+                    for sector in page.chunks_mut(SECTOR_BYTES) {
+                        fill_sector(&mut sector[..SECTOR_DATA_BYTES]);
+                    }
+                    header.to_stamp().encode(page, offset_bytes, salt);
+                }
+            });
+            (start, sectors)
+        };
+        let extents = Vec::from_iter(extents.into_iter().map(build_extent));
+        let stored_bytes: usize = extents.iter().map(|(_, sectors)| sectors.len()).sum();
+        assert_eq!(
+            stored_bytes as u64,
+            self.count_stored_bytes(),
+            "the log has no space for header={header:?}"
+        );
+        extents
+    }
+
+    /// Returns the slices whose concatenation is the frame's header and body.
+    fn iter_parts(&self) -> impl Iterator<Item = &[u8]> {
+        let payloads = self.payloads.iter().map(|(offset, payload)| (*offset, &payload[..]));
+        let mut start = 0;
+        (payloads.chain([(self.metadata.len(), &[][..])])).flat_map(move |(end, payload)| {
+            [&self.metadata[mem::replace(&mut start, end)..end], payload]
+        })
     }
 }
 
@@ -176,21 +215,20 @@ impl Flavor for &mut FrameBuilder {
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
+        self.metadata.push(byte);
+        Ok(())
     }
 
     #[inline]
-    fn try_extend(&mut self, mut data: &[u8]) -> postcard::Result<()> {
-        self.body_bytes += data.len();
-        self.sectors.reserve(data.len() + data.len() / 32);
-        while let Some((part, rest)) =
-            data.split_at_checked(SECTOR_DATA_BYTES - self.sectors.len() % SECTOR_BYTES)
+    fn try_extend(&mut self, data: &[u8]) -> postcard::Result<()> {
+        if data.len() >= PAGE_BYTES
+            && let Some(payload) = take_payload(data)
         {
-            self.sectors.extend_from_slice(part);
-            self.sectors.extend_from_slice(&[0; SECTOR_BYTES - SECTOR_DATA_BYTES]);
-            data = rest;
+            self.payload_bytes += payload.len();
+            self.payloads.push((self.metadata.len(), payload));
+        } else {
+            self.metadata.extend_from_slice(data);
         }
-        self.sectors.extend_from_slice(data);
         Ok(())
     }
 

@@ -39,10 +39,10 @@ impl File for Delayed<Rc<dyn File>> {
     fn write_vectored(
         &self,
         offset_bytes: u64,
-        parts: &[&[u8]],
+        parts: &[&Bytes],
         durability: Durability,
     ) -> IoFuture<()> {
-        let data = Bytes::from(parts.concat());
+        let data = Bytes::from_iter(parts.iter().flat_map(|part| part.iter().copied()));
         let (file, delay) = (Rc::clone(&self.0), Rc::clone(&self.1));
         if data != delay.data {
             return file.write(offset_bytes, data, durability);
