@@ -28,6 +28,7 @@ and reads carry it to their groups. It also keeps the holder, so the first read 
 | --- | --- |
 | The controllers publish a later revision in the issued epoch, which would lower the fence | A node moves that revision into the reserved epoch too |
 | A gateway that did the same would have an entry that nobody has signed | Only nodes do it. A gateway takes the later revision, and gets the combined entry from a node, or asks again |
+| An earlier build issued consecutive epochs, so a node that lags across the upgrade would start a real one. An independent model-run review found this | The controllers set `has_reserved_epoch` when they issue an epoch, and a node starts no other. A holder from before the upgrade is fenced only by a leader |
 | A rebuild's margin allowed three epochs per revision | It skips twice as many epochs |
 | A node that has started the reserved epoch is asked again | The request names the issued epoch, so it changes nothing |
 

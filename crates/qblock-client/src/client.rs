@@ -110,6 +110,7 @@ impl Client {
         let is_predecessor =
             |holder: &Holder| holder.name == self.holder().name && holder != self.holder();
         (self.context().is_gateway()
+            && entry.has_reserved_epoch
             && !entry.is_epoch_reserved
             && self.cluster().has_unchecked_holder(&entry)
             && entry.holder.as_ref().is_some_and(is_predecessor))

@@ -111,7 +111,7 @@ impl StateMachine {
             volume.unclean_epoch = Some(volume.attach_epoch);
             self.unclean_revisions.insert(volume.volume_id, self.state.get_next_revision());
         }
-        volume.attach_epoch = volume.compute_next_epoch();
+        (volume.attach_epoch, volume.has_reserved_epoch) = (volume.compute_next_epoch(), true);
     }
 
     pub(super) fn clear_unclean_marks(&mut self, resolved_revision: Revision) {

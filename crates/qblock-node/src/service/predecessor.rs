@@ -21,7 +21,9 @@ pub(super) async fn handle_fence_predecessor(
             || !guard!("R5.fence-only-own-predecessor")
     };
     let volume = replica.cluster.state().get_volume(volume_id).cloned().filter(|volume| {
-        volume.get_issued_epoch() == attach_epoch && volume.holder.as_ref().is_some_and(may_fence)
+        volume.get_issued_epoch() == attach_epoch
+            && (volume.has_reserved_epoch || !guard!("R5.start-only-reserved-epoch"))
+            && volume.holder.as_ref().is_some_and(may_fence)
     });
     let volumes = Vec::from_iter(volume.map(|volume| Arc::new(volume.start_reserved_epoch())));
     replica.cluster.merge_state(StateUpdate { volumes, ..StateUpdate::default() });

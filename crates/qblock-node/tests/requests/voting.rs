@@ -218,14 +218,20 @@ fn starts_reserved_epoch_only_for_gateway_of_issued_holder() {
             let update = cluster.connection(0).call(&request).await.unwrap().decode();
             update.volumes[0].attach_epoch.get()
         };
-        let set_holder = async |name: &str| {
+        let set_holder = async |name: &str, has_reserved_epoch| {
             let holder = Some(Holder { name: name.into(), session_id: 1 });
-            cluster.change_volume(&[0], |volume| volume.holder = holder).await;
+            cluster
+                .change_volume(&[0], |volume| {
+                    (volume.holder, volume.has_reserved_epoch) = (holder, has_reserved_epoch)
+                })
+                .await;
         };
         assert_eq!(request_fence(1).await, 1);
-        set_holder("other").await;
+        set_holder("other", true).await;
         assert_eq!(request_fence(1).await, 1);
-        set_holder("client").await;
+        set_holder("client", false).await;
+        assert_eq!(request_fence(1).await, 1, "an earlier build can have issued epoch 2");
+        set_holder("client", true).await;
 
         for (requested_epoch, expected_epoch) in [(0, 1), (1, 2), (1, 2), (2, 2)] {
             assert_eq!(request_fence(requested_epoch).await, expected_epoch);

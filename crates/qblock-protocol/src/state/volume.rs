@@ -118,6 +118,9 @@ pub struct VolumeEntry {
     /// Whether a node has started `attach_epoch`, which the controllers skip (R5). Never set in their state.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_epoch_reserved: bool,
+    /// Whether the controllers skip the epoch after the issued one. An earlier build can have issued that too (R5).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_reserved_epoch: bool,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address
