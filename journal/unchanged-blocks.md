@@ -34,6 +34,9 @@ The renewal drains the running writes, so none becomes indeterminate. It happens
 A flatten had the same gap, found by a review of the ballot rule. A read gives up an interrupted flatten's copy, and the restore hides that. The next flatten finds the copy on A and B, and drops the parent.
 It holds no attach epoch to renew, so it asks the same question after each stripe, and waits.
 
+The [reserved epoch](reserved-epoch.md) reopened the loss, as an independent model-run review showed. The lost read ran in that epoch, which neither the leader nor the restored voter knew at the reboot.
+A later read raised floors there, and they stayed stable after the leader's fence. A node that enters the reserved epoch of its reboot therefore counts that as the reboot's epoch.
+
 **Wrong guess.** The first sketch took any later attach epoch as enough. After a clean end, the floors of the earlier epoch still count as stable, and the read's ballot is above them.
 
 `recovery_model.py` has one key, one attach epoch and no floors, so it cannot express this rule. The simulator tests are in `certificates/unchanged_blocks.rs`.

@@ -6,7 +6,7 @@ use qblock_protocol::{GroupEntry, GroupId, Liveness, Revision, StateUpdate};
 use tokio::time::Instant;
 
 use crate::changes::Changes;
-use crate::membership::check_incarnation;
+use crate::membership::{check_incarnation, extend_reboot_epoch};
 use crate::planner::Planning;
 use crate::release::{is_group_required, release_groups, schedule_release};
 use crate::replica::Replica;
@@ -58,6 +58,7 @@ impl MapObserver {
                 events.payload_needed.notify_one();
             }
         }
+        update.volumes.iter().for_each(|volume| extend_reboot_epoch(&self.replica, volume));
         let is_own_node = |node_id| self.replica.identity.is_own_node(node_id);
         if update.nodes.iter().any(|it| is_own_node(it.node_id) && it.liveness != Liveness::Up)
             && !events.may_have_missed_writes.replace(true)

@@ -39,6 +39,7 @@ pub(crate) use self::probe::check_for_duplicate;
 pub(crate) use self::removal::wait_for_removal;
 pub(crate) use self::reports::{get_position_for, report_position, run_position_reports};
 pub(crate) use self::source_positions::store_source_positions;
+pub(crate) use self::uncompared_reboot::extend_reboot_epoch;
 pub(crate) use self::unverified_copies::{drop_cached_copies, is_copy_trusted};
 use crate::partners::list_partners;
 use crate::replica::Replica;

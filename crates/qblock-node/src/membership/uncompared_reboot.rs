@@ -4,9 +4,9 @@
 //! the other voter shows that. Until then, those votes can outrank every ballot of the attach epochs
 //! that preceded the reboot.
 
-use qblock_protocol::guard;
 use qblock_protocol::message::block::VoteError;
 use qblock_protocol::message::position::CheckReboot;
+use qblock_protocol::{VolumeEntry, guard};
 
 use super::metadata::MetadataChange;
 use crate::replica::Replica;
@@ -31,6 +31,18 @@ pub(super) fn restore_uncompared_reboot(replica: &Replica) {
 pub(super) fn clear_uncompared_reboot(replica: &Replica) {
     replica.journal.append_metadata(MetadataChange::SetUncomparedReboot(false));
     replica.identity.reboot_attach_epochs.take();
+}
+
+/// Call it for each merged entry. The leader does not know of a reserved epoch, so the votes that the reboot
+/// has lost can be in one that this node enters only afterwards.
+pub(crate) fn extend_reboot_epoch(replica: &Replica, volume: &VolumeEntry) {
+    let mut epochs = replica.identity.reboot_attach_epochs.borrow_mut();
+    if let Some(epoch) = epochs.get_mut(&volume.volume_id)
+        && *epoch == volume.get_issued_epoch()
+        && guard!("R20.reboot-covers-reserved-epoch")
+    {
+        *epoch = volume.attach_epoch;
+    }
 }
 
 fn collect_attach_epochs(replica: &Replica) {

@@ -1,13 +1,15 @@
 //! Discards and flattens that send no accept, after a read without witnesses and a restore of its voter (R20).
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_client::Volume;
 use qblock_protocol::message::block::Accept;
+use qblock_protocol::message::control::FenceSilentHolder;
 use qblock_protocol::message::position::CheckReboot;
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
-use qblock_protocol::{Ballot, BlockKey, GroupId, LayerId};
+use qblock_protocol::{Ballot, BlockKey, GroupId, LayerId, StateUpdate};
 use qblock_quorum::WitnessPolicy;
 use qblock_sim::{RuleAction, wait_until};
 use tokio::time::{sleep, timeout};
@@ -24,6 +26,11 @@ const LARGE_DISCARD_BYTES: u64 = 1000 * STRIPE;
 impl Fixture<'_> {
     /// Leaves a write of seed 2 at `STRIPE` only on the third member, and fences its client.
     async fn leave_dead_write(&self) {
+        self.leave_unfenced_write().await;
+        self.cluster.end_attachment("disk").await;
+    }
+
+    async fn leave_unfenced_write(&self) {
         let Self { cluster, volume, third, .. } = self;
         self.stop_background_resolution();
         self.limit_accepts(third);
@@ -32,7 +39,13 @@ impl Fixture<'_> {
             _ = write_data(volume, STRIPE, BLOCK, 2) => panic!("the write has ended"),
         }
         self.isolate_processes(&["first"]);
-        cluster.end_attachment("disk").await;
+    }
+
+    /// Has the first voter do what a restarted gateway without a leader requests.
+    fn start_reserved_epoch(&self) {
+        let volumes = vec![Arc::new(get_entry(self.cluster, &self.volume).start_reserved_epoch())];
+        let update = StateUpdate { volumes, ..StateUpdate::default() };
+        assert!(self.cluster.get_node(&self.voters[0]).unwrap().cluster().merge_state(update));
     }
 
     /// Returns a writer of `export`, whose attach epoch precedes a read of the dead write and the restore.
@@ -89,6 +102,31 @@ fn keeps_large_discard_after_restore_has_hidden_dead_write() {
 #[test]
 fn keeps_unchanged_discard_after_restored_voter_has_restarted() {
     check_unchanged_discard(BLOCK, true);
+}
+
+/// The restored voter does not know of the reserved epoch at its reboot, and raises a floor in it later.
+#[test]
+fn keeps_unchanged_discard_after_restore_has_hidden_read_of_reserved_epoch() {
+    run_fixture(async |fixture @ Fixture { cluster, .. }| {
+        let early_reader = open_as(cluster, "second", "disk").await;
+        let late_reader = open_as(cluster, "fourth", "disk").await;
+        fixture.leave_unfenced_write().await;
+        let rule_id = fixture.add_rule::<FenceSilentHolder>(RuleAction::Drop);
+        let read = async {
+            fixture.start_reserved_epoch();
+            assert_content(&early_reader, STRIPE, &generate_data(2, BLOCK)).await;
+        };
+        fixture.read_and_restore_voter(read).await;
+        fixture.wait_for_first_voter().await;
+        fixture.start_reserved_epoch();
+        assert_zeros(&late_reader, STRIPE, BLOCK).await;
+        cluster.network().remove_rule(rule_id);
+        let writer = open_as(cluster, "writer", "disk").await;
+
+        writer.discard(STRIPE, BLOCK).await.unwrap();
+
+        fixture.assert_discard_is_kept().await;
+    });
 }
 
 #[test]
