@@ -53,6 +53,24 @@ fn refuses_read_of_displaced_guest_only_after_revert() {
     });
 }
 
+/// Found by seed 3000001080.
+#[test]
+fn ends_displaced_and_overlapping_claims_of_killed_guests_with_one_unlock() {
+    run_by_name(async |fleet| {
+        let displaced = start_bare_guest(fleet, 2).await;
+        let writer = fleet.start_writer(1).await;
+        let overlapping = start_bare_guest(fleet, 0).await;
+        displaced.kill();
+        overlapping.kill();
+        writer.shut_down();
+        sleep(SHORT_DELAY).await;
+
+        fleet.unlock_volume().await.unwrap();
+
+        fleet.start_writer(0).await;
+    });
+}
+
 #[test]
 fn keeps_refusing_connected_guest_after_unlock() {
     for is_revert in [false, true] {
