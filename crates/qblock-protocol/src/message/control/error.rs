@@ -48,8 +48,9 @@ pub enum ControlError {
     #[error("the import of volume {name:?} is unfinished; wait for it, or delete the volume")]
     VolumeIncomplete { name: String },
     #[error(
-        "volume {name:?} is open for writing on {holder_name:?}; disconnect its clients there, run \
-         `qblock volume transfer {0}` before a migration, or run `qblock volume detach {0} --force`",
+        "volume {name:?} is open for writing on {holder_name:?}; disconnect its clients there or run \
+         `qblock volume detach {0} --force`, and start this client again; before a migration, run \
+         `qblock volume transfer {0}`",
         quote(.name)
     )]
     VolumeInUse { name: String, holder_name: String },
