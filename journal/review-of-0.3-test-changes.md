@@ -75,3 +75,20 @@ All 9 containers from `qemu-img` that were tried, and 18 names with special char
 | Output of `gpg --symmetric`, `openssl enc`, `e2image`, `xfs_metadump` and `btrfs-image` | Imported as raw, with status 0 | Refused |
 | The volume names `.` and `..` | QEMU removes them from the URI, and fails | Refused |
 | An `ar` archive, and an `.lzma` file with other than the default properties | Imported as raw | Unchanged |
+
+## Later changes
+
+A second independent model-run review read the changes to existing tests after 2c3d2353, and five earlier changes of a test's setup. It ran the tests that it changed.
+
+| Test | Verdict | Correction |
+| --- | --- | --- |
+| 200 clones | Weaker: the journal's slots came from the store itself, so any growth of them passed | At most 4 slots |
+| A burst past a full member | Weaker: the larger receivers removed the case in which that member refuses part of the burst | Both sizes run. With the small one, every acknowledged block must be readable |
+| A half-open connection across an unlock | Weaker: by bare name it no longer had a QEMU | A new test has one, and its second unlock |
+| The large group | An expected failure that no longer depends on the seed | |
+| The MTU script; pool usage during restarts | Stricter: every sample must name the node; no delay precedes the samples | |
+| The activation as a second `VoteOnChanges`, and the restored voter's prepare | As strict, or stricter | |
+| The tests that expected a stale bare name to be admitted | They now expect the refusal, and then its remedy. The guest checker is stricter | |
+| `idle_guest_survives_failover.py --unlock`, `unlock_admits_guest_of_deleted_volume.py --early-restart`, `unknown_rust_client_volume_deleted.py --restart-nodes` | No longer expected failures, because their cases are conditions whose arguments stand | |
+| `NameReused` beside a successor, in the simulator's checker | Wider only for a restarted gateway after a reuse, which W4 requires | |
+| The simulator's gateway repeats a read after `Reverted` | It would hide one such error without a revert. The `guests` tests do not repeat it | |

@@ -139,20 +139,25 @@ fn reads_blocks_of_several_failed_clients_that_full_member_missed() {
     // New blocks bypass node-3 only while it expects relocation to cover the blocks that it misses.
     // It subtracts its recent growth, at most 38 of 48 slots, from the receivers' fill limit. With
     // 4000 slots each, the remainder exceeds all of its groups, however fast it has filled.
-    run_with_slot_counts(&[4000, 4000, 4000, 48], async |cluster, _, _| {
-        let mut volumes = Vec::new();
-        for name in (0..6).map(|index| format!("writer-{index}")) {
-            volumes.push(create_writer(cluster, &name).await);
-        }
-        let blocks = volumes.iter().flat_map(|volume| {
-            iter_offsets(cluster, volume, "node-3").take(4).map(move |offset| (volume, offset))
+    // With 400, it can refuse the last blocks, and those that it has permitted must be readable too.
+    for slot_count in [4000, 400] {
+        run_with_slot_counts(&[slot_count, slot_count, slot_count, 48], async |cluster, _, _| {
+            let mut volumes = Vec::new();
+            for name in (0..6).map(|index| format!("writer-{index}")) {
+                volumes.push(create_writer(cluster, &name).await);
+            }
+            let blocks = volumes.iter().flat_map(|volume| {
+                iter_offsets(cluster, volume, "node-3").take(4).map(move |offset| (volume, offset))
+            });
+
+            let acknowledged_blocks = crash_during_burst(cluster, blocks.collect()).await;
+
+            if slot_count == 4000 {
+                assert_eq!(acknowledged_blocks.len(), 24);
+            }
+            assert_readable(cluster, acknowledged_blocks).await;
         });
-
-        let acknowledged_blocks = crash_during_burst(cluster, blocks.collect()).await;
-
-        assert_eq!(acknowledged_blocks.len(), 24);
-        assert_readable(cluster, acknowledged_blocks).await;
-    });
+    }
 }
 
 #[test]

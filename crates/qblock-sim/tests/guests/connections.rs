@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qblock_protocol::ClaimState;
 use qblock_sim::RuleAction;
 use qblock_sim::fleet::{
     ClientKind, DEAD_CLIENT_TIMEOUT, ListenerKind, Naming, StreamEnd, VOLUME_NAME,
@@ -249,6 +250,25 @@ fn keeps_admitting_new_guest_when_connection_of_old_one_times_out() {
         sleep(DEAD_CLIENT_TIMEOUT + SHORT_DELAY).await;
 
         successor.write(0).await.unwrap();
+        successor.get_connection().close_at_proxy(StreamEnd::Reset);
+        successor.write(0).await.unwrap();
+    });
+}
+
+#[test]
+fn admits_new_guest_by_unlock_once_connection_of_locked_qemu_has_timed_out() {
+    run_with(&[Naming::BareName], &[ListenerKind::Remote], async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        guest.get_connection().make_half_open();
+        guest.kill();
+        fleet.revert_volume(true).await.unwrap();
+        fleet.unlock_volume().await.unwrap();
+        assert_eq!(fleet.get_claim_state(0), Some(ClaimState::Locked));
+
+        sleep(DEAD_CLIENT_TIMEOUT + SHORT_DELAY).await;
+        fleet.unlock_volume().await.unwrap();
+
+        let successor = fleet.start_writer(0).await;
         successor.get_connection().close_at_proxy(StreamEnd::Reset);
         successor.write(0).await.unwrap();
     });

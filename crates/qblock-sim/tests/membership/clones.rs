@@ -56,6 +56,7 @@ fn bounds_rows_while_200_clones_write_and_discard_20_times_capacity() {
         let store = cluster.get_node("node-0").unwrap().store().clone();
         // The catalog of 201 volumes takes two journal files. The table returns all other slots.
         let journal_slots = (2 * store.get_max_state_bytes()).div_ceil(BLOCK_BYTES as u64) as u32;
+        assert!(journal_slots <= 4, "journal_slots={journal_slots}");
         wait_until_true(|| {
             let usage = store.get_usage();
             usage.allocated_row_count == usage.base_row_count
