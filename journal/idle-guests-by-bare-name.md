@@ -73,6 +73,9 @@ An operator has that rule already: run no unlock, and use `volume attach --force
 | Every client of a claim that is older than the revert fails its reads | Built first. A new client that never reconnects has no cache, and promise 3 is better kept for it |
 | An unlock keeps every stale claim that has a connection | Built first. A connection that never reconnects keeps its refusal without the claim |
 
+A second independent model-run review failed to refute that case. It tried to recognize a reconnection by its first request, since a booting guest first reads sector 0. An incoming QEMU or a tool does not, and an old guest can.
+It also found no wrong answer for [a client that the controllers miss](bugs/unknown-client-volume-deleted.md).
+
 The guest schedules' checker had exempted a guest that starts beside a responsive writer. That exemption is gone.
 
 ## A takeover while one group is unavailable

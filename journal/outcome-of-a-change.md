@@ -38,9 +38,9 @@ A change takes a further round trip and a certificate, which was not measured. I
 
 ## The window that remains
 
-From A's promise until it learns the outcome, usually three round trips, A and C alone serve no read. [The guarantees](../docs/guarantees.md#waits) state that.
+From A's promise until it learns the outcome, usually three round trips, A and C alone serve no read. That is a [known issue](../docs/known-issues.md).
 
-**Every protocol has such a window.** Let it keep promise 2, and let the new replica set acknowledge a write while A and C are down.
+The following argument claimed that every protocol has such a window. [The review](#review) refuted it. Let it keep promise 2, and let the new replica set acknowledge a write while A and C are down.
 
 1. Take a run in which a change completes. At its start, B and D cannot acknowledge a write without a further message from A or C, because those two must serve reads alone. At its end they can.
 2. So some message *m*, from A or C, is the first after whose sending they can. Stop A and C's links to all others directly after *m* is sent.
@@ -60,3 +60,20 @@ This is reasoning, and only the rows above were checked.
 
 Reads from all of A, C and D, with their write-backs on all three, would need no outcome. C and D would have to vote on reads, prepares, floors and listings, with rows and pending limits for both.
 That was not built. `reads_from_voter_and_leaving_and_joining_nodes_without_witnesses` is an expected failure.
+
+## Review
+
+An independent model-run review **refuted** the argument. Step 3 assumes that no process completes the change before *m* is sent. But promise 3 concerns only reads, and *m* is the message that permits a *write*.
+Two disjoint pairs can both serve reads while nobody writes:
+
+1. A and B stop the group's writes, and settle its pending records. A and C, or B and C, can do that and still read.
+2. D copies the rest. The content is now fixed, so any two of A, B, C and D may serve it.
+3. The change is complete once A, B and D know that. Until then, every pair of the old replica set still reads.
+4. A and B refuse reads with C, and tell each other or D. That is *m*. Writes resume.
+
+An abort withdraws D's reads in the same way, before A and C may write. So a majority of the current replica set can always read, and the steps only prove a window for *writes*, which the promises permit.
+The price is a pause of a group's writes in every change, for D's last copy and three round trips. This is reasoning, with no model and no restore, and it was not built.
+The window loses nothing and gives no wrong answer. `reads_from_voter_and_leaving_member_after_promise_of_activation` is its expected failure.
+
+For A, C and D together, a *rebooted* voter of an undecided change could also need C or D to compare its log. Those two could then stand in for its witnesses. That was not built either:
+in a replacement, a rebooted A and a running B would wait for D, where the witnesses confirm A today.

@@ -11,7 +11,7 @@ The arguments that are marked **new** were written in this review.
 | A client of a volume that was deleted before the upgrade | Stands |
 | A resent write on a multi-attach volume | One reason was wrong, and the conclusion stands (**new**) |
 | A reader without a leader, on another gateway | One reason was wrong, and the conclusion stands (**new**) |
-| The same on the dead writer's restarted gateway | Refuted |
+| The same on the dead writer's restarted gateway | Refuted, and fixed by [the reserved epoch](reserved-epoch.md) |
 | The old gateway's writes after a takeover | Refuted and fixed for reachable groups. Stands for the others |
 
 ## A dead client's write behind a stalled proxy
@@ -82,3 +82,13 @@ The rest stands. The old gateway and two members that nobody else reaches have t
 | Witnesses refuse the positions of a fenced epoch | The two members have accepted the write by then, and three members need no witness |
 
 `fencing::keeps_write_of_cut_off_holder_after_takeover_until_new_holder_reads_its_group` checks that such a write is kept, and that the new writer's first read ends them.
+
+## Second review
+
+Another independent model-run review tried to refute the arguments that the first had added.
+
+| Case | Verdict | Attempt |
+| --- | --- | --- |
+| A resent write on a multi-attach volume | Stands | Refuse a QEMU for good once it has lost a connection, as an ID's revocation does. That stops every guest at each restart of its gateway. qblock applies each request once, so the history of the requests stays linearizable |
+| A reader without a leader | No wrong answer | The argument shows a cost, not an impossibility: a second round trip breaks no promise. But the write had no reply, so the history is linearizable, and promise 2 excludes the case |
+| The old gateway's writes after a takeover | Stands | Look for an order that no crash could give. The old guest can use only groups that the new one has not, so all its requests can precede the new guest's |

@@ -244,17 +244,16 @@ fn reads_after_promise_of_activation_once_witnesses_return() {
     });
 }
 
-/// An open issue: either outcome would have two running members. See `journal/outcome-of-a-change.md`.
-#[test]
-#[should_panic(expected = "the read waits for the witnesses")]
-fn reads_from_voter_and_leaving_and_joining_nodes_without_witnesses() {
+/// Reads while only the first voter, the leaving member and, optionally, the joining node run.
+fn check_read_after_promise_of_activation(is_joining_node_running: bool) {
     run_fixture(async |fixture @ Fixture { cluster, voters, third, .. }| {
         let reader = open_as(cluster, "second", "disk").await;
         let (_, changing) = fixture.begin_limited_change(Message::is_activation).await;
         let joining_id = changing.change.unwrap().joining.node_id;
         let joining_name = cluster.borrow_state().get_node(joining_id).unwrap().name.clone();
         let mut names = cluster.list_process_names();
-        names.retain(|name| ![&voters[0], third, &joining_name].contains(&name));
+        names.retain(|name| ![&voters[0], third].contains(&name));
+        names.retain(|name| !(is_joining_node_running && *name == joining_name));
         names.iter().for_each(|name| cluster.kill_process(name));
 
         let data = generate_data(1, BLOCK);
@@ -262,4 +261,18 @@ fn reads_from_voter_and_leaving_and_joining_nodes_without_witnesses() {
 
         assert!(result.is_ok(), "the read waits for the witnesses");
     });
+}
+
+/// An open issue: either outcome would have two running members. See `journal/outcome-of-a-change.md`.
+#[test]
+#[should_panic(expected = "the read waits for the witnesses")]
+fn reads_from_voter_and_leaving_and_joining_nodes_without_witnesses() {
+    check_read_after_promise_of_activation(true);
+}
+
+/// An open issue: writes could wait instead of reads. See `journal/outcome-of-a-change.md`.
+#[test]
+#[should_panic(expected = "the read waits for the witnesses")]
+fn reads_from_voter_and_leaving_member_after_promise_of_activation() {
+    check_read_after_promise_of_activation(false);
 }
