@@ -6,6 +6,7 @@ use qblock_protocol::message::control::SpaceReport;
 use qblock_protocol::{ClusterState, FailureDomains};
 use serde::Serialize;
 
+use super::coverage::Coverage;
 use super::{NodeState, NodeSummary, Status};
 
 /// A field is `None` if the nodes that it depends on have not reported.
@@ -20,13 +21,8 @@ pub struct Capacity {
 }
 
 impl Capacity {
-    pub(super) fn compute(status: &Status, state: &ClusterState) -> Self {
-        let voters = || status.nodes.iter().filter(|node| node.state.is_voting());
-        let required_bytes: u128 = voters().map(|node| u128::from(node.space.required_bytes)).sum();
-        let member_count: u128 = voters().map(|node| u128::from(node.group_count)).sum();
-        let stored_bytes = (required_bytes * u128::from(status.group_count))
-            .checked_div(member_count)
-            .map(|stored_bytes| stored_bytes as u64);
+    pub(super) fn compute(status: &Status, state: &ClusterState, coverage: Coverage) -> Self {
+        let stored_bytes = coverage.estimate_stored_bytes();
         let usable_bytes = sum_node_bytes(status, state, |space| space.write_limit_bytes);
         let mut free_bytes =
             usable_bytes.zip(stored_bytes).map(|(usable, stored)| usable.saturating_sub(stored));

@@ -3,11 +3,12 @@
 use qblock_protocol::{BLOCK_BYTES, REPLICA_COUNT};
 use serde::Serialize;
 
-use super::{Capacity, NodeSummary, Status};
+use super::Status;
+use super::coverage::Coverage;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Forecast {
-    /// Size of the missing copies. A missing member counts with the mean size of a group.
+    /// Size of the missing copies, as the remaining members report it.
     pub repair_remaining_bytes: u64,
     /// `None` unless repair is under way.
     pub seconds_until_repaired: Option<u64>,
@@ -16,14 +17,12 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    pub(super) fn compute(status: &Status) -> Self {
-        let sum_over_voters = |get_value: fn(&NodeSummary) -> u64| -> u64 {
-            status.nodes.iter().filter(|node| node.state.is_voting()).map(get_value).sum()
-        };
-        let Capacity { stored_bytes, free_bytes, .. } = status.capacity;
-        let group_bytes = stored_bytes.unwrap_or(0) / u64::from(status.group_count.max(1));
-        let repair_remaining_bytes = status.availability.missing_member_count as u64 * group_bytes
-            + sum_over_voters(|node| node.repair_backlog_count) * BLOCK_BYTES as u64;
+    pub(super) fn compute(status: &Status, coverage: Coverage) -> Self {
+        let voters = status.nodes.iter().filter(|node| node.state.is_voting());
+        let missing_count = status.availability.missing_member_count as u64;
+        let repair_remaining_bytes = coverage.estimate_missing_bytes(missing_count)
+            + voters.map(|node| node.repair_backlog_count).sum::<u64>() * BLOCK_BYTES as u64;
+        let free_bytes = status.capacity.free_bytes;
         let growth_rate = status.rates.growth_bytes_per_second / REPLICA_COUNT as f64;
         Self {
             repair_remaining_bytes,

@@ -10,7 +10,6 @@ use qblock_protocol::{Liveness, NodeId, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
 use super::Admin;
-use super::coverage::Coverage;
 
 /// Number of volumes that one request names.
 const BATCH_SIZE: usize = 64;
@@ -55,7 +54,7 @@ impl Admin {
             scanned_ids.insert(node_id);
             totals.iter_mut().zip(usages).for_each(|(total, usage)| add_usage(total, usage));
         }
-        let coverage = Coverage::compute(&self.cluster.state(), &scanned_ids);
+        let coverage = self.measure_coverage(&scanned_ids).await;
         for total in &mut totals {
             for bytes in total.exclusive_bytes.values_mut().chain([&mut total.retained_bytes]) {
                 *bytes = coverage.estimate_bytes(*bytes)?;

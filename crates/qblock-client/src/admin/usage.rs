@@ -131,8 +131,8 @@ impl Admin {
         let ((), (traffic, rates), retained_bytes) =
             join3(sample_nodes, measure_requests, self.measure_retained_bytes(volume_id)).await;
         unreachable_nodes.sort();
+        let coverage = self.measure_coverage(&answered_ids).await;
         let state = self.cluster.state();
-        let coverage = Coverage::compute(&state, &answered_ids);
         let volumes = (state.iter_volumes())
             .filter(|volume| volume_id.is_none_or(|volume_id| volume.volume_id == volume_id))
             .map(|volume| {

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::BLOCKS_PER_STRIPE;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
+use qblock_protocol::{BLOCK_BYTES, BLOCKS_PER_STRIPE};
 use qblock_sim::{Cluster, ClusterOptions, wait_until};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -178,5 +178,46 @@ fn returns_empty_groups_to_node_whose_drain_is_cancelled() {
         cluster.administer_node("node-0", NodeCommand::CancelDrain).await.unwrap();
 
         wait_until(TIMEOUT, || check_group_counts(&cluster)).await;
+    });
+}
+
+#[test]
+fn estimates_missing_and_stored_bytes_although_few_groups_hold_all_data() {
+    let options = ClusterOptions { node_slot_counts: vec![SLOT_COUNT; 9], ..create_options(1) };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        for block_index in 0..BLOCKS_PER_STRIPE as u64 {
+            write_block(&cluster, block_index).await;
+        }
+        cluster.wait_until_healed().await;
+        let mut names = cluster.list_node_names().into_iter();
+        let name = names.find(|name| get_usage(&cluster, name).required_slots > 0).unwrap();
+
+        cluster.kill_process(&name);
+        sleep(Duration::from_secs(10)).await;
+
+        let stripe_bytes = (BLOCKS_PER_STRIPE * BLOCK_BYTES) as u64;
+        let status = cluster.fetch_status().await.unwrap();
+        assert_eq!(status.forecast.repair_remaining_bytes, stripe_bytes);
+        assert_eq!(status.capacity.stored_bytes, Some(stripe_bytes));
+        let (admin, interval) = (cluster.connect_admin(), Duration::from_secs(1));
+        let usage = admin.measure_usage(Some(VOLUME), interval, interval).await.unwrap();
+        assert_eq!(usage.volumes[0].exclusive_bytes, stripe_bytes);
+    });
+}
+
+#[test]
+fn reports_replica_sets_and_partners_before_and_after_growth() {
+    Cluster::run(create_options(0), async |cluster| {
+        let status = cluster.fetch_status().await.unwrap();
+        assert_eq!((status.replica_set_count, status.max_partner_count), (1, 2));
+
+        fill_and_grow_cluster(&cluster, 0).await;
+        wait_until_groups_stay(&cluster).await;
+
+        // Three racks of three nodes permit 27 sets, and six partners.
+        let status = cluster.fetch_status().await.unwrap();
+        assert!((9..=27).contains(&status.replica_set_count), "{}", status.replica_set_count);
+        assert_eq!(status.max_partner_count, 6);
     });
 }

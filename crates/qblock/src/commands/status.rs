@@ -52,6 +52,10 @@ fn format_summary(status: &Status) -> String {
         (running_count, 0) => running_count.to_string(),
         (running_count, unknown_count) => format!("{running_count}, and {unknown_count} unknown"),
     };
+    let placement = format!(
+        "{} groups in {} replica set(s), at most {} partners per node",
+        status.group_count, status.replica_set_count, status.max_partner_count
+    );
     let headroom = match (status.can_absorb_host_loss, status.can_absorb_rack_loss) {
         _ if status.availability.missing_member_count > 0 => {
             "none until every group has three members"
@@ -65,6 +69,7 @@ fn format_summary(status: &Status) -> String {
         ("Nodes", format!("{} of {} running", running_nodes().count(), status.nodes.len())),
         ("Gateways", gateways),
         ("Volumes", status.volume_count.to_string()),
+        ("Placement", placement),
         ("Space", space),
         ("Growth", format_growth(status)),
         ("Headroom", headroom.into()),

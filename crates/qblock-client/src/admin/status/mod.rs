@@ -2,6 +2,7 @@
 
 mod filesystems;
 mod labels;
+mod placement;
 mod reachability;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +24,9 @@ use tokio::time::timeout;
 
 use self::filesystems::divide_shared_filesystems;
 use self::labels::list_label_faults;
+use self::placement::count_replica_sets_and_partners;
 use self::reachability::{find_nodes_with_failed_probes, find_unreachable_nodes};
+use super::coverage::{CopySizes, Coverage};
 use super::health::assess_health;
 use super::{Admin, AdminError, Availability, Capacity, Forecast, Health};
 
@@ -43,6 +46,10 @@ pub struct Status {
     pub activities: Vec<String>,
     /// Zero until the controllers have placed the groups.
     pub group_count: u32,
+    /// Distinct triples of nodes that hold a group. The loss of one triple's disks loses data.
+    pub replica_set_count: usize,
+    /// The most nodes with which one node shares a group.
+    pub max_partner_count: usize,
     #[serde(flatten)]
     pub availability: Availability,
     /// Unknown unless `rate_window_seconds` is set.
@@ -363,6 +370,8 @@ impl Status {
     ) -> Self {
         divide_shared_filesystems(&mut reports);
         let memberships = count_memberships(state);
+        let mut copy_sizes =
+            BTreeMap::from_iter(reports.iter().map(|(&id, it)| (id, CopySizes::from_report(it))));
         let mut unreachable_ids = find_unreachable_nodes(state, &reports);
         unreachable_ids.extend(find_nodes_with_failed_probes(state, &self.links));
         self.nodes = (state.iter_nodes())
@@ -388,6 +397,7 @@ impl Status {
             self.nodes.iter().any(|node| node.rack == *rack && !node.state.is_running())
         });
         self.group_count = state.group_count();
+        (self.replica_set_count, self.max_partner_count) = count_replica_sets_and_partners(state);
         self.volume_count = state.iter_volumes().count();
         let volumes = state.iter_volumes().filter(|volume| !volume.losses.is_empty());
         self.volumes_with_losses = volumes.map(|volume| volume.name.clone()).collect();
@@ -399,9 +409,11 @@ impl Status {
                     && !group.members.iter().any(is_awaited)
             })
         });
-        self.capacity = Capacity::compute(&self, state);
+        copy_sizes.retain(|&id, _| self.find_node(id).is_some_and(|node| node.state.is_voting()));
+        let coverage = Coverage::compute(state, &copy_sizes);
+        self.capacity = Capacity::compute(&self, state, coverage);
         self.rate_window_seconds.take_if(|_| self.capacity.stored_bytes.is_none());
-        self.forecast = Forecast::compute(&self);
+        self.forecast = Forecast::compute(&self, coverage);
         assess_health(&mut self, state);
         self
     }

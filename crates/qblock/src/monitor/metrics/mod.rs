@@ -59,6 +59,10 @@ impl Metrics {
         let volume_count = status.volumes_with_losses.len() as f64;
         add_gauge("volumes_with_losses", "Volumes whose latest writes may be lost", volume_count);
         add_gauge("groups", "Placement groups", status.group_count.into());
+        let set_count = status.replica_set_count as f64;
+        add_gauge("replica_sets", "Distinct triples of nodes that hold a group", set_count);
+        let partner_count = status.max_partner_count as f64;
+        add_gauge("max_partners", "Most nodes with which one node shares a group", partner_count);
         let group_count = availability.degraded_group_count as f64;
         add_gauge("degraded_groups", "Groups that lack one member", group_count);
         let group_count = availability.unavailable_group_count as f64;
