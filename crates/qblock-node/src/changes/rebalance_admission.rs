@@ -52,3 +52,70 @@ impl RebalanceAdmission {
                     .is_some_and(|share| group_count <= share.count_receivable_groups()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::{
+        GroupEntry, GroupEpoch, GroupId, NodeEntry, ReplicaSetChange, Revision, StateUpdate,
+    };
+
+    use super::{ChangeReason, ClusterState, Instant, MembershipConfig, Offer, RebalanceAdmission};
+    use crate::test_support::{create_member, create_node_entry};
+
+    /// Nodes 0 to 2 have all 64 groups, and each of the six nodes has a share of 32.
+    fn create_state() -> ClusterState {
+        let nodes = (0..6)
+            .map(|index| NodeEntry { quota_bytes: 1 << 30, ..create_node_entry(index, index) });
+        let (revision, members) = (Revision::new(1), [0, 1, 2].map(create_member));
+        let group = GroupEntry { revision, epoch: GroupEpoch::ZERO, members, change: None };
+        let groups = (0..64).map(|index| (GroupId::new(index), group)).collect();
+        StateUpdate { nodes: nodes.collect(), group_count: 64, groups, ..Default::default() }.into()
+    }
+
+    fn create_offer(sender_index: u32, group_count: u32, slot_count: u32) -> Offer {
+        Offer {
+            change: ReplicaSetChange {
+                leaving: create_member(sender_index),
+                joining: create_member(5),
+            },
+            reason: ChangeReason::Rebalance,
+            groups: (0..group_count).map(|index| (GroupId::new(index), slot_count)).collect(),
+            max_fill: 1.0,
+            is_deferrable: false,
+            prefers_idle_receiver: false,
+        }
+    }
+
+    #[test]
+    fn keeps_slots_for_recent_senders_only_from_other_offers_for_balance() {
+        let (config, state, now) = (MembershipConfig::default(), create_state(), Instant::now());
+        let mut admission = RebalanceAdmission::default();
+        (0..4).for_each(|index| admission.record_join_end(now, &create_offer(index, 1, 1)));
+        let mut is_admitted =
+            |time, offer| admission.is_admitted(time, &config, &state, [].iter(), &offer);
+
+        assert!(is_admitted(now, create_offer(3, 1, 1)));
+        assert!(!is_admitted(now, create_offer(4, 1, 1)));
+        assert!(is_admitted(now, Offer { reason: ChangeReason::Full, ..create_offer(4, 1, 1) }));
+        assert!(is_admitted(now + config.heartbeat_interval, create_offer(4, 1, 1)));
+    }
+
+    #[test]
+    fn refuses_empty_groups_that_with_other_joins_would_exceed_share() {
+        let (config, state) = (MembershipConfig::default(), create_state());
+        let is_admitted = |offer| {
+            let joins = [create_offer(0, 20, 0)];
+            RebalanceAdmission::default().is_admitted(
+                Instant::now(),
+                &config,
+                &state,
+                joins.iter(),
+                &offer,
+            )
+        };
+
+        assert!(is_admitted(create_offer(1, 15, 0)));
+        assert!(!is_admitted(create_offer(1, 16, 0)));
+        assert!(is_admitted(create_offer(1, 16, 1)));
+    }
+}

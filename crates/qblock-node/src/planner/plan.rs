@@ -39,6 +39,9 @@ const NODES_PER_OFFER_FACTOR: f64 = 8.0;
 const FULL_OFFER_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 /// Concurrent offers of a node that is far above its share of the groups. One remains for urgent moves.
 const BULK_OFFER_COUNT: usize = 3;
+/// With this many groups on offer, it makes no further offer. Each group costs its members CPU time,
+/// and the pacer limits only data.
+const MAX_BULK_GROUP_COUNT: usize = 128;
 /// Groups of a set that are examined for one batch of the group balance, between foreground requests.
 const MAX_EXAMINED_GROUP_COUNT: usize = 4096;
 
@@ -351,6 +354,7 @@ impl Planner {
         let is_paused =
             view.is_recent(self.rebalance_refusal_time, self.config.heartbeat_interval / 2);
         let is_bulk = goal.balances_groups
+            && self.offers.iter_group_ids().count() < MAX_BULK_GROUP_COUNT
             && self.group_balance.as_ref().is_some_and(GroupBalance::is_far_above_share);
         let reason = goal.reason;
         match reason {
