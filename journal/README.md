@@ -77,6 +77,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [group-count](group-count.md): The default number of groups.
 - [replica-set-change](replica-set-change.md): Replacing one member of a replica set (R6 to R8). **Partly replaced:** its rollback detection, by [confirming-a-start](confirming-a-start.md); the reads after a rebuild, by [losses](losses.md).
 - [relocation-planner](relocation-planner.md): How a node chooses which groups to move, and where (R13).
+- [growth](growth.md): Balancing groups as well as bytes after nodes are added, with few replica sets.
 - [repair](repair.md): Finding and copying the writes that a member has missed.
 - [repair-pacing](repair-pacing.md): The pace of a replacement under client load.
 - [missed-copies](missed-copies.md): Why a healthy cluster at saturation missed third copies.
