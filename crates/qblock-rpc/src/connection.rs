@@ -26,7 +26,7 @@ use crate::flow::{Feedback, FlowStatus, FlowTotals, LagTicket, Scheduler, Schedu
 use crate::frame::HEADER_BYTES;
 use crate::responder::PROGRESS_CALL_ID;
 use crate::segments::{Segments, count_body_bytes, encode_body};
-use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, Network, PeerIdentity, RpcError};
+use crate::{Frame, FrameKind, Link, MAX_MESSAGE_BYTES, Network, PeerIdentity, RpcError};
 
 /// A call fails with [`RpcError::QueueFull`] while at least this much is waiting to be sent.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -300,7 +300,7 @@ impl State {
         self.last_call_id += 1;
         let body = encode_body(request);
         match count_body_bytes(&body) {
-            ..=MAX_BODY_BYTES => {
+            ..=MAX_MESSAGE_BYTES => {
                 Ok(Frame { kind, method_id: M::ID, call_id: self.last_call_id, body })
             }
             body_bytes => Err(RpcError::RequestTooLarge { body_bytes }),

@@ -3,7 +3,7 @@
 use qblock_protocol::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::MAX_BODY_BYTES;
+use crate::MAX_MESSAGE_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RpcError {
@@ -29,7 +29,7 @@ pub enum RpcError {
     #[error("the call made no progress within its timeout")]
     TimedOut,
     /// The request was not sent.
-    #[error("request of {body_bytes} bytes exceeds the limit of {MAX_BODY_BYTES} bytes")]
+    #[error("request of {body_bytes} bytes exceeds the limit of {MAX_MESSAGE_BYTES} bytes")]
     RequestTooLarge { body_bytes: usize },
     #[error("request refused: {0}")]
     Refused(#[from] Refusal),
@@ -58,6 +58,6 @@ pub enum Refusal {
     CertificateRevoked { name: String },
     #[error("malformed {method} request")]
     MalformedRequest { method: String },
-    #[error("reply of {body_bytes} bytes exceeds the limit of {MAX_BODY_BYTES} bytes")]
+    #[error("reply of {body_bytes} bytes exceeds the limit of {MAX_MESSAGE_BYTES} bytes")]
     ReplyTooLarge { body_bytes: usize },
 }

@@ -15,8 +15,11 @@ use smallvec::smallvec;
 
 use crate::Segments;
 
-/// Largest frame body. It fits a 32 MiB write with its checksums, and the largest cluster state.
+/// Largest body of one frame on a byte stream. It fits a 32 MiB write with its checksums.
 pub const MAX_BODY_BYTES: usize = 48 << 20;
+/// Largest request or reply, which is the largest cluster state that a node stores. One above
+/// [`MAX_BODY_BYTES`] is sent in segments of that size, and its receiver concatenates them.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// A body has two segments for each payload, and one more.
 pub(crate) const MAX_SEGMENT_COUNT: usize = 2 * MAX_BODY_BYTES / PAGE_BYTES + 1;
@@ -63,10 +66,14 @@ impl Frame {
 
 impl Frame<Segments> {
     pub(crate) fn into_contiguous(self) -> Frame {
-        self.map_body(|segments| match &segments[..] {
-            [body] => body.clone(),
-            segments => segments.concat().into(),
-        })
+        self.map_body(|segments| concatenate_segments(&segments))
+    }
+}
+
+pub(crate) fn concatenate_segments(segments: &[Bytes]) -> Bytes {
+    match segments {
+        [body] => body.clone(),
+        segments => segments.concat().into(),
     }
 }
 
@@ -81,6 +88,8 @@ impl<Body> Frame<Body> {
 pub enum FrameError {
     #[error("frame body of {body_bytes} bytes exceeds the limit of {MAX_BODY_BYTES} bytes")]
     TooLarge { body_bytes: usize },
+    #[error("message of {body_bytes} bytes exceeds the limit of {MAX_MESSAGE_BYTES} bytes")]
+    MessageTooLarge { body_bytes: usize },
     #[error("frame body has more than {MAX_SEGMENT_COUNT} segments")]
     TooManySegments,
     #[error("unknown frame kind {kind}")]

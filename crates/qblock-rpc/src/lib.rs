@@ -25,7 +25,7 @@ pub use connection::{Connection, MAX_QUEUED_BYTES};
 pub use credentials::{CertificateInfo, Credentials, CredentialsError, write_private_file};
 pub use error::{Refusal, RpcError};
 pub use flow::{FlowStatus, FlowTotals, WindowGrantor};
-pub use frame::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES};
+pub use frame::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES, MAX_MESSAGE_BYTES};
 pub use memory::MemoryNetwork;
 pub use network::{Link, Listener, Network, PartialFrame, PeerIdentity};
 pub use relay::RelayNetwork;

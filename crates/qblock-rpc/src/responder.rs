@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::flow::{Arrival, WindowGrantor};
 use crate::segments::{Segments, count_body_bytes, encode_body};
-use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, PeerIdentity, Refusal};
+use crate::{Frame, FrameKind, Link, MAX_MESSAGE_BYTES, PeerIdentity, Refusal};
 
 /// A connection is not read while its unfinished requests cost this much.
 const MAX_UNFINISHED_BYTES: usize = 96 << 20;
@@ -230,7 +230,7 @@ impl UnfinishedRequest {
 
     fn send_reply(self, body: Segments) {
         match count_body_bytes(&body) {
-            ..=MAX_BODY_BYTES => self.send_frame(FrameKind::Reply, body),
+            ..=MAX_MESSAGE_BYTES => self.send_frame(FrameKind::Reply, body),
             body_bytes => self.send_refusal(&Refusal::ReplyTooLarge { body_bytes }),
         }
     }

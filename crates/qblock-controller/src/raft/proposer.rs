@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use openraft::ReadPolicy;
 use qblock_encoding::encode_value;
 use qblock_protocol::message::control::ControlError;
-use qblock_rpc::MAX_BODY_BYTES;
+use qblock_rpc::MAX_MESSAGE_BYTES;
 use tokio::select;
 use tokio::sync::{Notify, oneshot};
 
@@ -18,8 +18,8 @@ use super::entry::LogRecord;
 use super::state_store::StateStore;
 use crate::machine::{Command, CommandResult, Output, StateMachine};
 
-/// An entry that fits no frame could never be replicated, and would block the log.
-const MAX_EFFECT_BYTES: usize = MAX_BODY_BYTES - (1 << 20);
+/// An entry that fits no message could never be replicated, and would block the log.
+const MAX_EFFECT_BYTES: usize = MAX_MESSAGE_BYTES - (1 << 20);
 /// Bounds the time for which one batch occupies the leader's thread.
 const MAX_BATCH_COUNT: usize = 256;
 

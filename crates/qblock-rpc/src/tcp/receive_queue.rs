@@ -3,10 +3,14 @@
 use std::collections::VecDeque;
 use std::{io, mem};
 
+use smallvec::smallvec;
 use tokio::time::Instant;
 
-use crate::frame::MAX_SEGMENT_COUNT;
-use crate::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES, PartialFrame, Segments};
+use crate::frame::{MAX_SEGMENT_COUNT, concatenate_segments};
+use crate::{
+    Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES, MAX_MESSAGE_BYTES, PartialFrame,
+    Segments,
+};
 
 #[derive(Default)]
 pub(super) struct ReceiveQueue {
@@ -40,16 +44,18 @@ impl ReceiveQueue {
     fn push_segment(&mut self, segment: Frame) -> Result<(), FrameError> {
         let Frame { kind, method_id, call_id, body } = segment;
         self.body_bytes += body.len();
-        if self.body_bytes > MAX_BODY_BYTES {
-            return Err(FrameError::TooLarge { body_bytes: self.body_bytes });
+        if self.body_bytes > MAX_MESSAGE_BYTES {
+            return Err(FrameError::MessageTooLarge { body_bytes: self.body_bytes });
         }
         if self.segments.len() == MAX_SEGMENT_COUNT {
             return Err(FrameError::TooManySegments);
         }
         self.segments.push(body);
         if kind != FrameKind::Segment {
-            self.body_bytes = 0;
-            let body = mem::take(&mut self.segments);
+            let mut body = mem::take(&mut self.segments);
+            if mem::take(&mut self.body_bytes) > MAX_BODY_BYTES {
+                body = smallvec![concatenate_segments(&body)];
+            }
             self.frames.push_back(Frame { kind, method_id, call_id, body });
         }
         Ok(())
@@ -58,7 +64,7 @@ impl ReceiveQueue {
 
 #[cfg(test)]
 mod tests {
-    use super::{Frame, FrameError, FrameKind, MAX_BODY_BYTES, ReceiveQueue};
+    use super::{Frame, FrameError, FrameKind, MAX_MESSAGE_BYTES, ReceiveQueue};
 
     fn push_segments_until_error(segment_bytes: usize) -> FrameError {
         let body = vec![0; segment_bytes].into();
@@ -69,8 +75,8 @@ mod tests {
 
     #[test]
     fn rejects_body_whose_segments_never_end() {
-        let body_bytes = MAX_BODY_BYTES + (1 << 20);
-        assert_eq!(push_segments_until_error(1 << 20), FrameError::TooLarge { body_bytes });
+        let body_bytes = MAX_MESSAGE_BYTES + (1 << 20);
+        assert_eq!(push_segments_until_error(1 << 20), FrameError::MessageTooLarge { body_bytes });
         assert_eq!(push_segments_until_error(0), FrameError::TooManySegments);
     }
 }

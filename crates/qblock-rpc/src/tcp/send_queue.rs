@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes};
 use qblock_protocol::PAGE_BYTES;
 
-use crate::frame::HEADER_BYTES;
-use crate::{Frame, FrameKind, Segments};
+use crate::frame::{HEADER_BYTES, concatenate_segments};
+use crate::segments::count_body_bytes;
+use crate::{Frame, FrameKind, MAX_BODY_BYTES, Segments};
 
 /// The byte stream of the queued frames. It copies headers and small segments, and shares the rest.
 #[derive(Default)]
@@ -26,7 +27,11 @@ struct SharedSegment {
 
 impl SendQueue {
     pub(super) fn push_frame(&mut self, frame: Frame<Segments>) {
-        let Frame { kind, method_id, call_id, body: segments } = frame;
+        let Frame { kind, method_id, call_id, body: mut segments } = frame;
+        if count_body_bytes(&segments) > MAX_BODY_BYTES {
+            let body = concatenate_segments(&segments);
+            segments = body.chunks(MAX_BODY_BYTES).map(|chunk| body.slice_ref(chunk)).collect();
+        }
         for (following_count, body) in (0..segments.len()).rev().zip(segments) {
             let kind = if following_count == 0 { kind } else { FrameKind::Segment };
             let segment = Frame { kind, method_id, call_id, body };
