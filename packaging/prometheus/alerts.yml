@@ -106,6 +106,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Node {{ $labels.node }} has found damaged copies. Check its disk.
+      - alert: QblockCatalogNearlyFull
+        expr: qblock_catalog_bytes >= 0.8 * qblock_catalog_limit_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: New volumes and snapshots will soon be refused. See `qblock status`.
       - alert: QblockCertificateExpiring
         expr: qblock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

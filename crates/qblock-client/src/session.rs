@@ -135,7 +135,8 @@ impl Session {
                 Ok(reply) => {
                     let revision = self.context.cluster.merge_signed_state(reply.update);
                     if revision.get() == 0 && self.context.cluster.state().has_volumes() {
-                        // Empty controllers, or those of another history, mean other volumes.
+                        // Empty controllers, or those of another history, mean other volumes. After
+                        // a delta without a base, the requests can concern an entry that is missing.
                         sleep(POLL_RETRY_DELAY).await;
                         continue;
                     }
@@ -175,7 +176,7 @@ impl Session {
         let request = PollSession {
             holder: holder.clone(),
             history_id: cluster.state().get_fixed_history_id(),
-            known_revision: cluster.state().revision(),
+            known_revision: cluster.state().get_delta_base_revision(),
             known_request_ids: known_requests.iter().map(|request| request.request_id).collect(),
             confirmed_check_id: self.confirmed_check_id.get(),
         };

@@ -18,6 +18,8 @@ pub enum NodeError {
     MalformedJournal(#[from] qblock_encoding::Error),
     #[error("cannot decompress the metadata journal's snapshot: status={0:?}")]
     MalformedSnapshot(miniz_oxide::inflate::TINFLStatus),
+    #[error("the metadata journal changes a volume's entry, and lacks the snapshots of that entry")]
+    MissingDeltaBase,
     #[error("cannot write the cluster state to the metadata journal")]
     Journal(#[from] JournalError),
     #[error("this node was removed; it can return only under a new name, with no data")]

@@ -191,7 +191,7 @@ async fn send_heartbeats(
             witness: Witness { member, position: replica.identity.get_position() },
             description: replica.config.description.clone(),
             previous_quota_bytes: replica.journal.get_acknowledged_quota_bytes(),
-            known_revision,
+            known_revision: replica.cluster.state().get_delta_base_revision(),
             highest_revision: replica.cluster.state().highest_revision(),
             history: replica.cluster.state().summarize_history(),
             stored_revision,

@@ -44,9 +44,11 @@ impl Node {
         let network = RelayNetwork::new(network, !seed);
         let cluster_config = ClusterConfig { is_relay: false, ..config.cluster.clone() };
         let cluster = Cluster::new(Rc::new(network.clone()), cluster_config, seed);
-        let journal = Journal::recover(&recovery, |update| {
+        let journal = Journal::recover(&recovery, |mut update| {
             cluster.discard_other_history(update.history_id);
+            let is_complete = cluster.state().expand_deltas(&mut update);
             cluster.merge_state(update);
+            is_complete
         })?;
         start_restored_history(&config, &cluster, &journal);
         store.set_limits(cluster.state().settings());

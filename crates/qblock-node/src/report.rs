@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::inspect::PoolUsage;
-use qblock_protocol::{ClusterState, NodeId, REPLICA_COUNT};
+use qblock_protocol::{ClusterState, NodeId, REPLICA_COUNT, compute_state_limit_bytes};
 use qblock_store::Store;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -65,7 +65,7 @@ impl Reporter {
             disk_stall_seconds: replica.events.disk_stall.get().map(|duration| duration.as_secs()),
             needs_map: replica.cluster.state().group_count() == 0,
             // The rest of a journal snapshot is for the node's own metadata.
-            max_state_bytes: Some(replica.store.get_max_state_bytes() / 16 * 15),
+            max_state_bytes: Some(compute_state_limit_bytes(replica.store.get_max_state_bytes())),
             pool_bytes: sum_pool_bytes(&replica.store, &replica.cluster.state()),
             counters,
             ..NodeReport::default()

@@ -38,8 +38,9 @@ pub use state::{
     AccessRefusal, Attachment, AttachmentId, ChangeOutcome, Claim, ClaimState, ClientHistory,
     ClusterState, DeletedVolumes, DeletionIntent, EntryId, EntryVersion, ExportTarget,
     FailureDomains, GatewayTable, GroupEntry, GroupSet, HistorySummary, Holder,
-    InvalidAttachmentId, Liveness, Loss, LossScope, Member, NodeEntry, NodeMode, Parent, Pool,
-    Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised, Revocations, Settings,
-    SignedUpdate, Snapshot, StateUpdate, Transfer, VolumeEntry, VolumeLimits, WriterId,
-    compute_device_bytes, is_majority,
+    InvalidAttachmentId, Liveness, Loss, LossScope, MAX_CATALOG_BYTES, MAX_STATE_BYTES, Member,
+    NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
+    Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate, Transfer, VolumeDelta,
+    VolumeEntry, VolumeLimits, WriterId, compute_device_bytes, compute_state_limit_bytes,
+    compute_state_space_bytes, estimate_catalog_bytes, is_majority,
 };

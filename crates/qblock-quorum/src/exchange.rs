@@ -13,6 +13,7 @@ use qblock_protocol::{EntryId, GroupId, Revision, Role, SignedUpdate, StateUpdat
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
+use crate::proofs::ProofContents;
 use crate::{CallError, Cluster, NodeConnection};
 
 /// Spreads 1,000 renewals of a state of 15 MB to 50 MB/s.
@@ -39,20 +40,21 @@ impl Cluster {
     }
 
     /// Like [`Self::merge_state`], for the reply of a controller or node. A client keeps it as the
-    /// proof of its entries. Returns the revision up to which the update is complete.
+    /// proof of its entries. Returns the revision up to which the update is complete, or zero if it is of
+    /// another history or has a delta without a base.
     pub fn merge_signed_state(&self, signed: SignedUpdate) -> Revision {
         let update = signed.decode();
         let (revision, history_id) = (update.revision, update.history_id);
-        let is_whole = update.base_revision == Revision::ZERO && revision > Revision::ZERO;
-        let versions = self.config.is_relay.then(|| update.iter_versions().collect());
+        let has_deltas = !update.volume_deltas.is_empty();
+        let contents = self.config.is_relay.then(|| ProofContents::new(&update));
         self.merge_state(update);
         if self.state().is_other_history(history_id) {
             return Revision::ZERO;
         }
-        if let Some(versions) = versions {
-            self.proofs.borrow_mut().insert_update(signed, versions, is_whole, &self.state());
+        if let Some(contents) = contents {
+            self.proofs.borrow_mut().insert_update(signed, contents, &self.state());
         }
-        revision
+        if has_deltas && self.state().revision() < revision { Revision::ZERO } else { revision }
     }
 
     /// Returns the signed updates that contain the cached entries of `volume_ids`.

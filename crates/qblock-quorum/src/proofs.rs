@@ -1,18 +1,42 @@
 //! The signed updates with which a client proves its cached entries to a node.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
-use qblock_protocol::{ClusterState, EntryId, EntryVersion, SignedUpdate};
-use rustc_hash::FxHashMap;
+use qblock_protocol::{
+    ClusterState, EntryId, EntryVersion, Revision, SignedUpdate, StateUpdate, VolumeEntry, guard,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// An update is kept while one of its entries is current. Once the kept updates exceed twice the
 /// whole state by this size, the whole state is fetched again, which replaces them all.
 const MAX_EXCESS_BYTES: usize = 4 << 20;
 
+/// What an update proves.
+pub(crate) struct ProofContents {
+    versions: Vec<(EntryId, EntryVersion)>,
+    /// The volumes of which it has a delta.
+    delta_ids: FxHashSet<EntryId>,
+    is_whole: bool,
+}
+
+impl ProofContents {
+    pub fn new(update: &StateUpdate) -> Self {
+        let volume_ids = update.volume_deltas.iter().map(|delta| delta.entry.volume_id);
+        Self {
+            versions: update.iter_versions().collect(),
+            delta_ids: volume_ids.map(EntryId::Volume).collect(),
+            is_whole: update.base_revision == Revision::ZERO && update.revision > Revision::ZERO,
+        }
+    }
+}
+
 /// Takes 24 bytes per entry, and the updates.
 #[derive(Default)]
 pub(crate) struct Proofs {
     updates: FxHashMap<EntryId, Rc<SignedUpdate>>,
+    /// The whole entries of the volumes whose proof is a delta.
+    base_volumes: FxHashMap<EntryId, Arc<VolumeEntry>>,
     /// Size of the distinct values of `updates`.
     kept_bytes: usize,
     /// Size of the latest whole state.
@@ -25,8 +49,7 @@ impl Proofs {
     pub fn insert_update(
         &mut self,
         update: SignedUpdate,
-        versions: Vec<(EntryId, EntryVersion)>,
-        is_whole: bool,
+        ProofContents { versions, delta_ids, is_whole }: ProofContents,
         state: &ClusterState,
     ) {
         self.kept_bytes += update.count_bytes();
@@ -35,15 +58,20 @@ impl Proofs {
             self.kept_bytes -= Rc::into_inner(update).as_ref().map_or(0, SignedUpdate::count_bytes);
         };
         for (entry_id, version) in versions {
-            if state.get_version(entry_id) == Some(version)
-                && let Some(replaced) = self.updates.insert(entry_id, update.clone())
-            {
-                release_update(replaced);
+            if state.get_version(entry_id) == Some(version) {
+                self.updates.insert(entry_id, update.clone()).map(&mut release_update);
+                if let EntryId::Volume(volume_id) = entry_id {
+                    match state.get_volume(volume_id).filter(|_| delta_ids.contains(&entry_id)) {
+                        Some(volume) => self.base_volumes.insert(entry_id, volume.clone()),
+                        None => self.base_volumes.remove(&entry_id),
+                    };
+                }
             }
         }
         if is_whole {
             (self.updates.extract_if(|&entry_id, _| state.get_version(entry_id).is_none()))
                 .for_each(|(_, update)| release_update(update));
+            self.base_volumes.retain(|entry_id, _| self.updates.contains_key(entry_id));
             self.whole_bytes = update.count_bytes();
         }
         release_update(update);
@@ -59,15 +87,22 @@ impl Proofs {
         self.kept_bytes > 2 * self.whole_bytes + MAX_EXCESS_BYTES
     }
 
-    /// Returns the distinct proofs of `entry_ids`.
+    /// Returns the distinct proofs of `entry_ids`. If some are deltas, an unsigned update with their
+    /// bases follows, because the node can have missed any number of earlier changes.
     pub fn select_updates(&self, entry_ids: impl Iterator<Item = EntryId>) -> Vec<SignedUpdate> {
         let mut selected = Vec::<&Rc<SignedUpdate>>::new();
-        for update in entry_ids.filter_map(|entry_id| self.updates.get(&entry_id)) {
-            if !selected.iter().any(|other| Rc::ptr_eq(other, update)) {
+        let mut bases = StateUpdate::default();
+        for entry_id in entry_ids {
+            if let Some(update) = self.updates.get(&entry_id)
+                && !selected.iter().any(|other| Rc::ptr_eq(other, update))
+            {
                 selected.push(update);
             }
+            bases.base_volumes.extend(self.base_volumes.get(&entry_id).cloned());
         }
-        selected.into_iter().map(|update| SignedUpdate::clone(update)).collect()
+        let bases = (!bases.base_volumes.is_empty() && guard!("signed.delta-has-base"))
+            .then(|| SignedUpdate::new(&bases, |_| None));
+        selected.into_iter().map(|update| SignedUpdate::clone(update)).chain(bases).collect()
     }
 }
 
@@ -78,7 +113,7 @@ mod tests {
 
     use qblock_protocol::{Revision, StateUpdate, VolumeEntry, VolumeId};
 
-    use super::{ClusterState, EntryId, MAX_EXCESS_BYTES, Proofs, SignedUpdate};
+    use super::{ClusterState, EntryId, MAX_EXCESS_BYTES, ProofContents, Proofs, SignedUpdate};
 
     #[derive(Default)]
     struct Client {
@@ -95,9 +130,9 @@ mod tests {
             let volumes = ids.map(VolumeId::new).map(create_volume).collect();
             let update = StateUpdate { volumes, ..Default::default() };
             let signed = SignedUpdate::new(&update, |_| Some(vec![0; MAX_EXCESS_BYTES / 2]));
-            let versions = update.iter_versions().collect();
+            let contents = ProofContents { is_whole, ..ProofContents::new(&update) };
             self.state.merge(update);
-            self.proofs.insert_update(signed, versions, is_whole, &self.state);
+            self.proofs.insert_update(signed, contents, &self.state);
         }
 
         fn list_proof_revisions(&self, ids: Range<u32>) -> Vec<u64> {

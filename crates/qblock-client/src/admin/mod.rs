@@ -47,7 +47,7 @@ pub use self::locate::{BlockLocation, CopyLocation};
 pub use self::losses::{DoubtfulRange, LossReport};
 pub use self::rebuild::{AffectedVolume, LostGroup, RebuildError, RebuildOptions, RebuildReport};
 use self::snapshot_usage::RetainedBytesCache;
-pub use self::status::{NodeState, NodeSummary, Status};
+pub use self::status::{CatalogSize, NodeState, NodeSummary, Status};
 pub use self::usage::{UsageReport, UsageSummary};
 use crate::VolumeError;
 use crate::announcement::{close_lost_announcements, list_announced_clients};

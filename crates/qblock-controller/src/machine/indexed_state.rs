@@ -1,5 +1,8 @@
 //! The cluster state with the indexes that keep a command's cost independent of the state's size.
 
+mod volume_history;
+
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -10,6 +13,7 @@ use qblock_protocol::{
 };
 use serde::{Deserialize, Serialize, Serializer};
 
+use self::volume_history::VolumeHistory;
 use super::invariants::assert_valid_update;
 
 /// A process that is further behind than this many revisions gets its update from a full scan.
@@ -28,8 +32,11 @@ pub(crate) struct IndexedState {
     /// Number of volumes, snapshots and branches.
     catalog_entry_count: usize,
     catalog_bytes: u64,
+    /// Kept while only volumes change.
+    map_bytes: OnceCell<u64>,
     group_counts: BTreeMap<NodeId, u32>,
     recent_updates: VecDeque<StateUpdate>,
+    volume_histories: BTreeMap<VolumeId, VolumeHistory>,
     /// The arguments of [`Self::apply_update`], while they are recorded.
     recorded_updates: Option<Vec<StateUpdate>>,
 }
@@ -58,7 +65,8 @@ impl IndexedState {
 
     /// Estimates the size of the encoded state once every volume is attached.
     pub fn estimate_encoded_bytes(&self) -> u64 {
-        self.cluster.estimate_encoded_bytes(self.cluster.group_count(), self.catalog_bytes)
+        let estimate_map_bytes = || self.cluster.estimate_map_bytes(self.cluster.group_count());
+        self.map_bytes.get_or_init(estimate_map_bytes) + self.catalog_bytes
     }
 
     /// Returns the number of groups that any incarnation of the node belongs to or joins.
@@ -104,6 +112,14 @@ impl IndexedState {
         let gateways = cluster.gateways();
         result.gateways = (gateways.revision > base_revision).then(|| gateways.clone());
         Some(result)
+    }
+
+    /// Replaces the volumes of `update`, which must be current, with deltas where it can.
+    pub fn omit_known_snapshots(&self, update: &mut StateUpdate) {
+        let base_revision = update.base_revision;
+        update.replace_volumes(|volume| {
+            self.volume_histories[&volume.volume_id].create_delta(volume, base_revision)
+        });
     }
 
     pub(super) fn publish_settings(&mut self, value: Settings) {
@@ -201,9 +217,15 @@ impl IndexedState {
     }
 
     /// Every change passes through here, so that an effect can repeat it.
-    pub(super) fn apply_update(&mut self, update: StateUpdate) {
+    pub(super) fn apply_update(&mut self, mut update: StateUpdate) {
+        let revision = update.revision;
+        assert!(
+            self.cluster.expand_deltas(&mut update),
+            "a delta has no base: revision={revision}"
+        );
         if let Some(recorded) = &mut self.recorded_updates {
-            recorded.push(update.clone());
+            let base_volumes = self.cluster.list_base_volumes(&update);
+            recorded.push(StateUpdate { base_volumes, ..update.clone() }.into_deltas());
         }
         let (previous_revision, group_count) =
             (self.cluster.revision(), self.cluster.group_count());
@@ -215,18 +237,33 @@ impl IndexedState {
             if self.recent_updates.len() == RECENT_UPDATE_COUNT {
                 self.recent_updates.pop_front();
             }
-            self.recent_updates.push_back(StateUpdate { gateways: None, ..update });
+            self.recent_updates.push_back(StateUpdate {
+                gateways: None,
+                base_volumes: Vec::new(),
+                ..update
+            });
         }
     }
 
     fn merge_update(&mut self, update: StateUpdate) -> StateUpdate {
+        let list_other_entries =
+            || StateUpdate { volumes: Vec::new(), revision: Revision::ZERO, ..update.clone() };
+        if update.volumes.is_empty() || !list_other_entries().is_empty() {
+            self.map_bytes.take();
+        }
         if let Some(deleted) = &update.deleted_volumes {
             let volume_ids = self.cluster.iter_volumes().map(|volume| volume.volume_id);
             for volume_id in Vec::from_iter(volume_ids.filter(|&id| deleted.value.contains(id))) {
                 self.unindex_volume(volume_id);
+                self.volume_histories.remove(&volume_id);
             }
         }
         for volume in &update.volumes {
+            let history = self.volume_histories.entry(volume.volume_id);
+            let history = history.or_insert_with(|| VolumeHistory::new(volume));
+            if let Some(previous) = self.cluster.get_volume(volume.volume_id) {
+                history.record_change(previous, volume);
+            }
             self.unindex_volume(volume.volume_id);
             self.volume_ids.insert(volume.name.clone(), volume.volume_id);
             self.clones.extend(volume.parent.map(|parent| (parent.volume_id, volume.volume_id)));

@@ -7,8 +7,8 @@ use qblock_protocol::message::control::{
     AdminCommand, Administer, HoldScope, NodeDescription, PoolCommand, Setting, VolumeCommand,
 };
 use qblock_protocol::{
-    AttachEpoch, ClusterVersion, GroupId, HistoryId, Holder, NodeId, Revision, Role, StateUpdate,
-    VolumeEntry,
+    AttachEpoch, ClusterState, ClusterVersion, GroupId, HistoryId, Holder, LayerId, NodeId,
+    Revision, Role, Snapshot, StateUpdate, VolumeEntry, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -116,9 +116,11 @@ fn describe_machine(machine: &StateMachine) -> impl PartialEq + use<> {
     (encode_value(machine), volumes, counts, sizes)
 }
 
-fn copy_effect(leader: &mut StateMachine, follower: &mut StateMachine) {
+/// Returns the size of the effect.
+fn copy_effect(leader: &mut StateMachine, follower: &mut StateMachine) -> usize {
     let bytes = encode_value(&leader.take_effect(follower));
     follower.apply_effect(decode_value(&bytes).unwrap());
+    bytes.len()
 }
 
 #[test]
@@ -155,6 +157,92 @@ fn reaches_leader_state_from_effects_and_from_snapshot() {
         }
     }
     assert!(rebuild_count > 0 && deletion_count > 0, "{rebuild_count} {deletion_count}");
+}
+
+fn create_snapshot(index: u32) -> Snapshot {
+    Snapshot {
+        name: format!("hourly-20270109T{index:06}Z"),
+        layer_id: LayerId::new(index),
+        size_bytes: 100 << 30,
+        created_unix_seconds: 1_800_000_000,
+    }
+}
+
+#[test]
+fn creates_deltas_for_each_earlier_revision_and_each_entry_since_then() {
+    let (mut rng, mut machine) = (SmallRng::seed_from_u64(1), StateMachine::default());
+    let (mut volume, mut states) = (VolumeEntry::default(), vec![ClusterState::default()]);
+    let (mut delta_count, mut whole_count) = (0, 0);
+    for index in 0..50 {
+        match rng.random_range(0..4) {
+            0 => volume.snapshots.retain(|_| rng.random_ratio(4, 5)),
+            1 => volume.size_bytes += 1,
+            _ => volume.snapshots.push(create_snapshot(index)),
+        }
+        machine.state.publish_volumes([volume.clone()]);
+        for (state_index, state) in states.iter().enumerate() {
+            let (mut state, later) = (state.clone(), states[state_index..].choose(&mut rng));
+            let mut update = machine.cluster().create_update(state.revision());
+            machine.state().omit_known_snapshots(&mut update);
+            delta_count += update.volume_deltas.len();
+            whole_count += update.volumes.len();
+
+            state.merge(later.unwrap().select_entries([], [volume.volume_id]));
+            state.merge(update);
+
+            assert_eq!(state, *machine.cluster(), "index={index} state_index={state_index}");
+        }
+        states.push(machine.cluster().clone());
+    }
+    assert!(delta_count > 300 && whole_count > 300, "{delta_count} {whole_count}");
+}
+
+/// Returns a machine with `volume_count` volumes of 42 snapshots each.
+fn create_large_catalog(volume_count: u32) -> StateMachine {
+    let mut machine = StateMachine::default();
+    list_initial_commands().into_iter().for_each(|it| drop(machine.apply_command(it).unwrap()));
+    let snapshots = Vec::from_iter((1000..1042).map(create_snapshot));
+    machine.state.publish_volumes((1..=volume_count).map(|index| VolumeEntry {
+        volume_id: VolumeId::new(index),
+        name: format!("workstation-{index:05}"),
+        size_bytes: 100 << 30,
+        head_layer_id: LayerId::new(1042),
+        snapshots: snapshots.clone(),
+        ..VolumeEntry::default()
+    }));
+    machine
+}
+
+fn create_volume_command(request_id: u64, command: VolumeCommand) -> Command {
+    let command = AdminCommand::Volume { name: "workstation-00001".into(), command };
+    let request = Administer::new(request_id, command);
+    let request = AdminRequest { request, unix_seconds: 1_800_000_000, survey: Survey::default() };
+    Command::AdministerAs { author_name: "admin".into(), request }
+}
+
+#[test]
+fn logs_and_distributes_each_change_of_a_large_catalog_in_300_bytes() {
+    let mut leader = create_large_catalog(100);
+    let (mut follower, mut state) = (leader.clone(), leader.cluster().clone());
+    let [new_name, old_name] = [1042, 1000].map(|index| create_snapshot(index).name);
+    let commands = [
+        create_volume_command(1, VolumeCommand::CreateSnapshot { snapshot_name: new_name }),
+        create_volume_command(2, VolumeCommand::DeleteSnapshot { snapshot_name: old_name }),
+        Command::SetDistributedRevision(Revision::MAX),
+    ];
+    for command in commands {
+        leader.start_recording();
+        leader.apply_command(command).unwrap();
+
+        let effect_bytes = copy_effect(&mut leader, &mut follower);
+        let mut update = follower.state().create_recent_update(state.revision()).unwrap();
+        follower.state().omit_known_snapshots(&mut update);
+
+        let sizes = [effect_bytes, encode_value(&update).len()];
+        assert!(sizes.iter().all(|&bytes| bytes <= 300), "sizes={sizes:?}");
+        assert_eq!(state.merge(update).volumes.len(), 1);
+        assert!(state == *leader.cluster());
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, BeginRebuild, ControlError, HolderAction,
     MAX_CONTROL_WAIT, NodeCommand, PrepareRebuild, RestoreState, VolumeCommand,
 };
-use qblock_protocol::{GroupId, Liveness, NodeEntry, NodeMode, Revision, Role};
+use qblock_protocol::{GroupId, Liveness, MAX_STATE_BYTES, NodeEntry, NodeMode, Revision, Role};
 use qblock_rpc::{PeerIdentity, ServerConnection};
 use tokio::time::Instant;
 
@@ -17,8 +17,6 @@ use super::{HandlerError, HandlerResult, wait_for_majority};
 use crate::machine::{AdminRequest, Command, Output};
 use crate::validation::ensure_argument;
 
-/// The largest cluster state that any node reports as its limit.
-const MAX_STATE_BYTES: u64 = 64 << 20;
 /// Time for a node to receive the state, allocate more space for it and report its new limit.
 const STATE_ALLOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 

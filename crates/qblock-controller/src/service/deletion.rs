@@ -17,6 +17,8 @@ use crate::machine::Command;
 impl Leader {
     /// Completes the intents of `volume_id` if one group stores them within `MAX_CONTROL_WAIT`. Otherwise
     /// a later call or tick does.
+    ///
+    /// Concurrent calls share one push. Consecutive pushes go to one group, which then lacks few changes.
     pub async fn complete_deletions(&self, volume_id: VolumeId) -> HandlerResult<()> {
         let has_intent = || {
             let machine = self.borrow_machine();
@@ -28,7 +30,20 @@ impl Leader {
         if !has_intent() {
             return Ok(());
         }
-        if let Ok(Some(revision)) = timeout(MAX_CONTROL_WAIT, self.store_state_in_group()).await {
+        let store_intents = async {
+            let lock = &self.replica.intent_push_lock;
+            let is_queued = lock.try_lock().is_err();
+            let mut previous_selector = lock.lock().await;
+            if !has_intent() {
+                return None;
+            }
+            let selector = previous_selector.take().filter(|_| is_queued);
+            let selector = selector.unwrap_or(self.borrow_machine().cluster().revision());
+            let revision = self.store_state_in_group(selector).await?;
+            *previous_selector = Some(selector);
+            Some((revision, previous_selector))
+        };
+        if let Ok(Some((revision, _guard))) = timeout(MAX_CONTROL_WAIT, store_intents).await {
             self.commit(Command::SetDistributedRevision(revision)).await?;
         } else {
             self.wait_until(|| !has_intent()).await;
@@ -40,9 +55,9 @@ impl Leader {
     ///
     /// The intent's entry alone would not suffice. A rebuild could find it without the earlier flatten or
     /// deletion of a clone, and would list that clone without its parent's blocks.
-    async fn store_state_in_group(&self) -> Option<Revision> {
+    async fn store_state_in_group(&self, selector: Revision) -> Option<Revision> {
         let revision = self.borrow_machine().cluster().revision();
-        let group = self.select_available_group()?;
+        let group = self.select_available_group(selector)?;
         let mut pushes = FuturesUnordered::from_iter(group.members.map(|it| self.push_state(it)));
         let mut stored_count = 0;
         while stored_count < guard!("R22.push-to-two-members", QUORUM_SIZE, else 1) {
@@ -51,11 +66,11 @@ impl Leader {
         Some(revision)
     }
 
-    /// Returns a group of which two members are up. The choice rotates with the revision.
-    fn select_available_group(&self) -> Option<GroupEntry> {
+    /// Returns a group of which two members are up. The choice rotates with `selector`.
+    fn select_available_group(&self, selector: Revision) -> Option<GroupEntry> {
         let machine = self.borrow_machine();
         let state = machine.cluster();
-        let start_index = state.revision().get().checked_rem(state.group_count().into())? as usize;
+        let start_index = selector.get().checked_rem(state.group_count().into())? as usize;
         let groups = state.iter_groups().skip(start_index).chain(state.iter_groups());
         groups
             .map(|(_, &group)| group)

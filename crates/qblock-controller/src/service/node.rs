@@ -118,7 +118,7 @@ impl Leader {
             if needs_map && self.borrow_machine().are_groups_placed() {
                 (StateUpdate::default(), self.replica.encode_state().await)
             } else {
-                (self.replica.create_update(known_revision).await, None)
+                (self.replica.create_delta_update(known_revision).await, None)
             }
         };
         let (update, encoded_state) =

@@ -20,6 +20,9 @@ pub(super) struct Replica {
     pub network: Rc<dyn Network>,
     start_time: Instant,
     pub tick_requested: Notify,
+    /// Held during a push of deletion intents. Its value selected the group of the latest one, if that
+    /// succeeded.
+    pub intent_push_lock: Mutex<Option<Revision>>,
     full_scan_lock: Mutex<()>,
     /// The latest result of `encode_state`, with its revision.
     encoded_state: RefCell<Option<(Revision, Bytes)>>,
@@ -37,6 +40,7 @@ impl Replica {
             network,
             start_time: Instant::now(),
             tick_requested: Notify::new(),
+            intent_push_lock: Mutex::default(),
             full_scan_lock: Mutex::default(),
             encoded_state: RefCell::default(),
         }
@@ -63,6 +67,14 @@ impl Replica {
         }
         self.throttle_full_scans().await;
         self.borrow_machine().cluster().create_update(known_revision)
+    }
+
+    /// Like [`Self::create_update`], with deltas. Its receiver must repeat the request until its
+    /// state has the update's revision.
+    pub async fn create_delta_update(&self, known_revision: Revision) -> StateUpdate {
+        let mut update = self.create_update(known_revision).await;
+        self.borrow_machine().state().omit_known_snapshots(&mut update);
+        update
     }
 
     pub async fn create_signed_update(&self, known_revision: Revision) -> SignedUpdate {

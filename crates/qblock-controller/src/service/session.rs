@@ -208,7 +208,8 @@ impl Leader {
             () = wait_for_request => {}
             _ = timeout(MAX_CONTROL_WAIT, wait_for_update) => {}
         }
-        let update = self.replica.create_signed_update(known_revision).await;
+        let update =
+            self.replica.sign_update(&self.replica.create_delta_update(known_revision).await);
         let check_id = self.sessions.borrow().checks.latest_check_id;
         self.sessions.borrow_mut().get_session(&holder).sent_check_id = check_id;
         let (requests, is_unconfirmed) =

@@ -46,6 +46,7 @@ pub(crate) fn convert_update(
             value: convert_gateway_table(value),
         }),
         history_id: update.history_id,
+        ..live::StateUpdate::default()
     }
 }
 

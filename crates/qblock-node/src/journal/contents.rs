@@ -82,7 +82,8 @@ impl Contents {
     /// A volume loses its unclean mark only after every record that a floor had to outrank was
     /// resolved with entries on a majority (R5), so its floors are then redundant.
     pub fn apply_state(&mut self, update: &StateUpdate) {
-        for volume in update.volumes.iter().filter(|volume| volume.unclean_epoch.is_none()) {
+        for volume in update.iter_changed_volumes().filter(|volume| volume.unclean_epoch.is_none())
+        {
             self.floors.remove_volume(volume.volume_id);
         }
         if let Some(deleted) = &update.deleted_volumes {

@@ -10,7 +10,9 @@ use std::cell::{Cell, Ref, RefCell};
 
 use bytes::Bytes;
 use qblock_protocol::message::position::StoredPosition;
-use qblock_protocol::{AttachEpoch, ClusterState, GroupId, Revision, StateUpdate, VolumeId};
+use qblock_protocol::{
+    AttachEpoch, ClusterState, GroupId, Revision, StateUpdate, VolumeId, estimate_catalog_bytes,
+};
 use qblock_store::{JournalError, LogSequence, Recovery, RecoveryOutcome, Store};
 use tokio::sync::Notify;
 
@@ -44,22 +46,26 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    /// Replays the recovered journal and passes its cluster state to `merge_state`.
+    /// Replays the recovered journal and passes its cluster state to `merge_state`, which returns the
+    /// result of `ClusterState::expand_deltas`.
     ///
     /// An update omits the entries that earlier records have. After damage, the state therefore
     /// counts as complete up to no revision, and the next write replaces the records.
     pub fn recover(
         recovery: &Recovery,
-        mut merge_state: impl FnMut(StateUpdate),
+        mut merge_state: impl FnMut(StateUpdate) -> bool,
     ) -> Result<Self, NodeError> {
-        let mut contents = Contents::default();
+        let (mut contents, mut is_complete) = (Contents::default(), true);
         let is_damaged = recovery.outcome == RecoveryOutcome::Damaged;
         let snapshot = recovery.journal_snapshot.clone().map(decompress_snapshot).transpose()?;
         for record in snapshot.iter().chain(&recovery.journal_records) {
             replay_record(record, &mut contents, &mut |update| {
                 let revision = if is_damaged { Revision::ZERO } else { update.revision };
-                merge_state(StateUpdate { revision, ..update });
+                is_complete &= merge_state(StateUpdate { revision, ..update });
             })?;
+        }
+        if !is_complete && !is_damaged {
+            return Err(NodeError::MissingDeltaBase);
         }
         if recovery.outcome != RecoveryOutcome::Intact {
             contents.checked_revision = None;
@@ -126,9 +132,11 @@ impl Journal {
 
     /// Queues entries that were just merged into the cluster state.
     pub fn append_state(&self, update: &StateUpdate) {
-        self.queue_item(&Item::State(update));
-        let volume_sizes = update.volumes.iter().map(|volume| volume.estimate_encoded_bytes());
-        self.unmeasured_bytes.update(|bytes| Some(bytes? + volume_sizes.sum::<u64>()));
+        self.queue_item(&Item::State(&update.clone().into_deltas()));
+        let [new_bytes, replaced_bytes] =
+            [&update.volumes, &update.base_volumes].map(estimate_catalog_bytes);
+        self.unmeasured_bytes
+            .update(|bytes| Some(bytes? + new_bytes.saturating_sub(replaced_bytes)));
         self.contents.borrow_mut().apply_state(update);
     }
 
@@ -177,8 +185,8 @@ impl Journal {
         let max_unmeasured_bytes = store.get_max_state_bytes() / 16;
         if self.unmeasured_bytes.get().is_none_or(|bytes| bytes > max_unmeasured_bytes) {
             self.unmeasured_bytes.set(Some(0));
-            let volume_sizes = state.iter_volumes().map(|volume| volume.estimate_encoded_bytes());
-            let state_bytes = state.estimate_encoded_bytes(group_count, volume_sizes.sum());
+            let catalog_bytes = estimate_catalog_bytes(state.iter_volumes());
+            let state_bytes = state.estimate_map_bytes(group_count) + catalog_bytes;
             let mut contents = Vec::new();
             encode_item(&mut contents, &Item::Contents(&self.contents.borrow()));
             store.reserve_state_space(state_bytes + contents.len() as u64);

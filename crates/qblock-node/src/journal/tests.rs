@@ -1,5 +1,6 @@
 use std::path::Path;
 use std::rc::Rc;
+use std::slice;
 
 use bytes::Bytes;
 use qblock_disk::MemoryDisk;
@@ -8,11 +9,11 @@ use qblock_protocol::message::pending_limit::PendingLimit;
 use qblock_protocol::message::rows::{RowAccount, RowGrant};
 use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{
-    AttachEpoch, ClusterId, ClusterState, GroupId, Incarnation, Member, NodeId, Revision,
-    StateUpdate, VolumeId,
+    AttachEpoch, ClusterId, ClusterState, GroupId, Incarnation, LayerId, Member, NodeId, Revision,
+    Snapshot, StateUpdate, VolumeEntry, VolumeId,
 };
 use qblock_store::RecoveryOutcome::{Damaged, Empty, Intact};
-use qblock_store::{LogSequence, Recovery, Store, StoreConfig};
+use qblock_store::{LogSequence, Recovery, RecoveryOutcome, Store, StoreConfig};
 use tokio::task::LocalSet;
 
 use super::{Change, Item, Journal};
@@ -58,14 +59,60 @@ const FORMAT_3_SNAPSHOT: &[u8] = &[
     2, 5, 3, 1, 2, 15,         // unconfirmed rows
 ];
 
+fn recover_state(recovery: &Recovery) -> Result<(Journal, ClusterState), NodeError> {
+    let mut state = ClusterState::default();
+    let journal = Journal::recover(recovery, |mut update| {
+        let is_complete = state.expand_deltas(&mut update);
+        state.merge(update);
+        is_complete
+    })?;
+    Ok((journal, state))
+}
+
+fn create_recovery(outcome: RecoveryOutcome, records: &[Bytes]) -> Recovery {
+    let (sequence, journal_records) = (LogSequence::default(), records.into());
+    Recovery { outcome, sequence, journal_snapshot: None, journal_records }
+}
+
 fn recover_journal(record: &[u8]) -> Result<Journal, NodeError> {
-    let recovery = Recovery {
-        outcome: Intact,
-        sequence: LogSequence::default(),
-        journal_snapshot: None,
-        journal_records: vec![Bytes::copy_from_slice(record)],
-    };
-    Journal::recover(&recovery, drop)
+    Ok(recover_state(&create_recovery(Intact, &[Bytes::copy_from_slice(record)]))?.0)
+}
+
+/// Returns the records of a volume with 42 snapshots and of one further snapshot, and the final state.
+fn create_snapshot_records() -> ([Bytes; 2], ClusterState) {
+    let (journal, mut state) = (Journal::default(), ClusterState::default());
+    let records = [42, 43].map(|count: u32| {
+        let snapshots = (0..count).map(|index| Snapshot {
+            name: format!("hourly-{index}"),
+            layer_id: LayerId::new(index),
+            size_bytes: 1 << 30,
+            created_unix_seconds: 1 << 30,
+        });
+        let (revision, snapshots) = (Revision::new(count.into()), snapshots.collect());
+        let volumes = vec![VolumeEntry { revision, snapshots, ..Default::default() }.into()];
+        journal.append_state(&state.merge(StateUpdate { volumes, ..Default::default() }));
+        journal.queue.take().into()
+    });
+    (records, state)
+}
+
+#[test]
+fn recovers_further_snapshot_from_record_without_the_earlier_ones() {
+    let (records, expected) = create_snapshot_records();
+
+    let (_, state) = recover_state(&create_recovery(Intact, &records)).unwrap();
+
+    assert_eq!(state, expected);
+    assert!(records[1].len() < 150, "record_bytes={}", records[1].len());
+}
+
+#[test]
+fn refuses_delta_without_base_unless_store_is_damaged() {
+    let ([_, record], _) = create_snapshot_records();
+    let recover = |outcome| recover_state(&create_recovery(outcome, slice::from_ref(&record)));
+
+    assert!(matches!(recover(Intact), Err(NodeError::MissingDeltaBase)));
+    assert!(!recover(Damaged).unwrap().1.has_volumes());
 }
 
 #[test]
@@ -157,13 +204,9 @@ async fn recovers_no_complete_revision_after_damage_also_in_later_starts() {
         let config = StoreConfig::with_slot_count(ClusterId::new(1), 1, 20, 1);
         Store::open(Rc::new(disk.clone()), config).await.unwrap()
     };
-    let recover_state = |recovery: Recovery| {
-        let mut state = ClusterState::default();
-        (Journal::recover(&recovery, |update| drop(state.merge(update))).unwrap(), state)
-    };
     let start_node = async |outcome| {
         let (store, recovery) = open_store().await;
-        let (journal, state) = recover_state(Recovery { outcome, ..recovery });
+        let (journal, state) = recover_state(&Recovery { outcome, ..recovery }).unwrap();
         match outcome {
             Empty => journal
                 .append_state(&StateUpdate { revision: Revision::new(5), ..Default::default() }),
@@ -206,7 +249,7 @@ async fn recovers_snapshot_that_exceeds_allocated_space() {
 
     disk.crash();
     let (_, recovery) = LocalSet::new().run_until(open_store()).await;
-    let recovered = Journal::recover(&recovery, drop).unwrap();
+    let (recovered, _) = recover_state(&recovery).unwrap();
     assert_eq!(recovered.encode_snapshot(&state), journal.encode_snapshot(&state));
 }
 

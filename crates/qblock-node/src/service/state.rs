@@ -52,6 +52,9 @@ pub(super) async fn handle_push_signed_state(replica: &Replica, request: PushSig
         return true;
     }
     let mut are_signatures_valid = true;
+    // These need no signature, because a signed delta has the digest of its snapshots.
+    let unsigned = request.updates.iter().filter(|signed| signed.signature.is_empty());
+    let base_volumes = Vec::from_iter(unsigned.flat_map(|signed| signed.decode().base_volumes));
     for signed in &request.updates {
         // Concurrent requests push the same update, whose signature needs only one check.
         if !has_newer_entry(&signed.decode(), &replica.cluster.state()) {
@@ -59,7 +62,10 @@ pub(super) async fn handle_push_signed_state(replica: &Replica, request: PushSig
         }
         match replica.cluster.verify_update(signed) {
             // The signer's role gives no more rights, because the signer did not send it here.
-            Some(update) => merge_pushed_update(replica, Role::Node, update),
+            Some(mut update) => {
+                update.base_volumes.clone_from(&base_volumes);
+                merge_pushed_update(replica, Role::Node, update);
+            }
             None => {
                 tracing::debug!("ignored entries with an invalid signature");
                 are_signatures_valid = false;
@@ -78,6 +84,10 @@ fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {
     if guard!("signed.node-deletes-no-volume") && !matches!(role, Role::Controller | Role::Admin) {
         (update.deleted_volumes, update.settings, update.revocations) = (None, None, None);
         (update.pools, update.gateways, update.revision) = (None, None, Revision::ZERO);
+    }
+    // A proof also has deltas of volumes that the sender does not use, and supplies no base for.
+    if !replica.cluster.state().expand_deltas(&mut update) {
+        update.revision = Revision::ZERO;
     }
     remove_superseded_volumes(&mut update, &replica.cluster.state());
     replica.cluster.merge_state(update);

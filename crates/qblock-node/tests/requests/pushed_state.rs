@@ -6,7 +6,7 @@ use qblock_protocol::message::block::{Admission, VoteError};
 use qblock_protocol::message::session::{PushSignedState, PushState};
 use qblock_protocol::{
     ClusterState, GroupId, LayerId, NodeId, NodeMode, Revised, Revision, Revocations, Role,
-    SignedUpdate, Snapshot, StateUpdate,
+    SignedUpdate, Snapshot, StateUpdate, VolumeDelta,
 };
 
 use crate::harness::{TestCluster, VOLUME_ID, run_test};
@@ -176,5 +176,34 @@ fn takes_no_earlier_entry_that_frees_layer_once_rebuild_has_begun() {
 
         let volume = node.state().get_volume(VOLUME_ID).unwrap().clone();
         assert_eq!((volume.snapshots.len(), size_bytes % 1024), (1, 512));
+    });
+}
+
+#[test]
+fn expands_signed_delta_only_with_base_that_matches_its_digest() {
+    run_test(32, async |cluster| {
+        let mut update = cluster.node(0).cluster().state().select_entries([], [VOLUME_ID]);
+        let volume = Arc::make_mut(&mut update.volumes[0]);
+        (volume.revision, volume.head_layer_id) = (Revision::MAX, LayerId::new(2));
+        volume.snapshots = Vec::from([0, 1].map(|index| Snapshot {
+            name: format!("sealed-{index}"),
+            layer_id: LayerId::new(index),
+            size_bytes: 1,
+            created_unix_seconds: 0,
+        }));
+        let volume = update.volumes[0].clone();
+        update.replace_volumes(|volume| Some(VolumeDelta::new(volume)));
+        let proof = cluster.sign_update(Role::Controller, "controller", &update);
+        let push_with_base = async |snapshot_count| {
+            let mut base = volume.clone();
+            Arc::make_mut(&mut base).snapshots.truncate(snapshot_count);
+            let bases = StateUpdate { base_volumes: vec![base], ..StateUpdate::default() };
+            let updates = vec![proof.clone(), SignedUpdate::new(&bases, |_| None)];
+            cluster.connection(0).call(&PushSignedState { updates }).await.unwrap();
+            cluster.node(0).cluster().state().get_volume(VOLUME_ID).unwrap().clone()
+        };
+
+        assert!(push_with_base(1).await.revision < Revision::MAX);
+        assert_eq!(push_with_base(2).await, volume);
     });
 }

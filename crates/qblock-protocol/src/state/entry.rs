@@ -35,7 +35,7 @@ impl VolumeEntry {
 impl StateUpdate {
     pub fn iter_versions(&self) -> impl Iterator<Item = (EntryId, EntryVersion)> {
         let nodes = self.nodes.iter();
-        let (groups, volumes) = (self.groups.iter(), self.volumes.iter());
+        let (groups, volumes) = (self.groups.iter(), self.iter_changed_volumes());
         (nodes.map(|node| (EntryId::Node(node.node_id), node.revision.into())))
             .chain(groups.map(|&(group_id, group)| (EntryId::Group(group_id), group.get_version())))
             .chain(volumes.map(|volume| (EntryId::Volume(volume.volume_id), volume.get_version())))

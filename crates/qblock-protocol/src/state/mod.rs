@@ -9,6 +9,7 @@
 mod claims;
 mod deleted;
 mod deletion;
+mod delta;
 mod entry;
 mod failure_domain;
 mod gateways;
@@ -38,6 +39,7 @@ pub use self::claims::{
 };
 pub use self::deleted::DeletedVolumes;
 pub use self::deletion::DeletionIntent;
+pub use self::delta::VolumeDelta;
 pub use self::entry::{EntryId, EntryVersion};
 pub use self::failure_domain::FailureDomains;
 pub use self::gateways::GatewayTable;
@@ -51,9 +53,13 @@ pub use self::pool::{Pool, Pools};
 pub use self::revocations::Revocations;
 pub use self::settings::Settings;
 pub use self::signed::SignedUpdate;
+pub use self::size::{
+    MAX_CATALOG_BYTES, MAX_STATE_BYTES, compute_state_limit_bytes, compute_state_space_bytes,
+    estimate_catalog_bytes,
+};
 pub use self::update::{Revised, StateUpdate};
 pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits, compute_device_bytes};
-use crate::{ClusterVersion, GroupId, HistoryId, NodeId, Revision, VolumeId};
+use crate::{ClusterVersion, GroupId, HistoryId, NodeId, Revision, VolumeId, guard};
 
 /// Number of consecutive groups that share one entry of `ClusterState::chunk_revisions`.
 const GROUPS_PER_CHUNK: usize = 64;
@@ -79,6 +85,8 @@ pub struct ClusterState {
     revocations: Revised<Revocations>,
     pools: Revised<Pools>,
     gateways: Revised<GatewayTable>,
+    /// Set from a delta without a base until `revision` rises.
+    has_missed_delta: bool,
 }
 
 impl ClusterState {
@@ -211,6 +219,7 @@ impl ClusterState {
             pools: is_changed(self.pools.revision).then(|| self.pools.clone()),
             gateways: is_changed(self.gateways.revision).then(|| self.gateways.clone()),
             history_id: self.history_id,
+            ..StateUpdate::default()
         }
     }
 
@@ -248,7 +257,8 @@ impl ClusterState {
     }
 
     /// Applies the entries of `update` that are newer than this copy's, and returns exactly those.
-    /// Merging the result into the previous state gives the same state.
+    /// Merging the result into the previous state gives the same state. It has no deltas, and its
+    /// `base_volumes` are the replaced entries.
     ///
     /// An update of another history has no effect.
     pub fn merge(&mut self, update: StateUpdate) -> StateUpdate {
@@ -260,6 +270,9 @@ impl ClusterState {
     pub fn merge_update(&mut self, mut update: StateUpdate, is_node: bool) -> StateUpdate {
         if self.is_other_history(update.history_id) {
             return StateUpdate::default();
+        }
+        if !self.expand_deltas(&mut update) && guard!("R11.missed-delta-keeps-revision") {
+            (self.has_missed_delta, update.revision) = (true, Revision::ZERO);
         }
         self.cluster_version = self.cluster_version.max(update.cluster_version);
         update.cluster_version = self.cluster_version;
@@ -290,8 +303,8 @@ impl ClusterState {
         self.merge_volumes(&mut update);
         self.merge_revocations(&mut update);
         let previous_revision = self.revision;
-        if update.base_revision <= self.revision {
-            self.revision = self.revision.max(update.revision);
+        if update.base_revision <= self.revision && update.revision > self.revision {
+            (self.revision, self.has_missed_delta) = (update.revision, false);
         }
         let mut applied =
             StateUpdate { base_revision: previous_revision, revision: self.revision, ..update };
@@ -370,16 +383,22 @@ impl ClusterState {
             self.deleted_volumes.revision = self.deleted_volumes.revision.max(deleted.revision);
             self.volumes.retain(|&volume_id, _| !deleted.value.contains(volume_id));
         }
+        update.volumes.retain(|volume| self.is_volume_newer(volume));
+        update.base_volumes = self.list_base_volumes(update);
         update.volumes.retain(|volume| {
-            let is_newer = !self.is_volume_deleted(volume.volume_id)
-                && self
-                    .get_volume(volume.volume_id)
-                    .is_none_or(|old| old.get_version() < volume.get_version());
+            // `update` can list a volume twice.
+            let is_newer = self.is_volume_newer(volume);
             if is_newer {
                 self.volumes.insert(volume.volume_id, Arc::clone(volume));
             }
             is_newer
         });
+    }
+
+    fn is_volume_newer(&self, volume: &VolumeEntry) -> bool {
+        !self.is_volume_deleted(volume.volume_id)
+            && (self.get_volume(volume.volume_id))
+                .is_none_or(|old| old.get_version() < volume.get_version())
     }
 }
 

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use qblock_encoding::{decode_value, encode_value, positional};
+use qblock_encoding::{decode_value, encode_value, is_default, positional};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
-    DeletedVolumes, GatewayTable, GroupEntry, NodeEntry, Pools, Revocations, Settings, VolumeEntry,
+    DeletedVolumes, GatewayTable, GroupEntry, NodeEntry, Pools, Revocations, Settings, VolumeDelta,
+    VolumeEntry,
 };
 use crate::{ClusterVersion, GroupId, HistoryId, Revision, VersionRange};
 
@@ -46,6 +47,12 @@ pub struct StateUpdate {
     pub gateways: Option<Revised<GatewayTable>>,
     /// `None` if the sender's state is empty, and in entries of the receiver's own history.
     pub history_id: Option<HistoryId>,
+    /// Further volumes. Only logs and the replies to heartbeats and polls have them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub volume_deltas: Vec<VolumeDelta>,
+    /// Entries that are never merged, and only supply the snapshots that a delta omits.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub base_volumes: Vec<Arc<VolumeEntry>>,
 }
 
 /// The derived encoding of the fields.
@@ -91,6 +98,7 @@ impl StateUpdate {
             && self.nodes.is_empty()
             && self.groups.is_empty()
             && self.volumes.is_empty()
+            && self.volume_deltas.is_empty()
             && self.deleted_volumes.is_none()
             && self.revocations.is_none()
             && self.pools.is_none()

@@ -2,7 +2,7 @@
 //! the sequence of block mutations.
 
 use bytes::Bytes;
-use qblock_protocol::PAGE_BYTES;
+use qblock_protocol::{PAGE_BYTES, compute_state_space_bytes};
 
 use super::State;
 use super::overlay::ResidentKey;
@@ -10,10 +10,6 @@ use crate::format::{
     DIRECTORY_BYTES, FIRST_FILE_AREA_INDEX, LogEntry, SnapshotLocation, compute_crc,
 };
 use crate::{JournalError, LogSequence};
-
-const QUOTA_PER_SNAPSHOT_BYTE: u64 = 16;
-/// Limits the cluster state to 64 MiB, like the areas of the largest nodes.
-const MAX_COUNTED_QUOTA_BYTES: u64 = 1 << 30;
 
 impl State {
     pub fn append_journal(&mut self, record: Bytes) -> Result<LogSequence, JournalError> {
@@ -29,7 +25,7 @@ impl State {
     pub fn replace_journal(&mut self, snapshot: Bytes) -> Result<LogSequence, JournalError> {
         let snapshot_bytes = snapshot.len() as u64;
         // The controllers keep the state below a quarter of this, unless the quota was lowered since.
-        let limit_bytes = self.compute_snapshot_limit(QUOTA_PER_SNAPSHOT_BYTE / 4);
+        let limit_bytes = self.compute_snapshot_limit(4);
         if snapshot_bytes > limit_bytes {
             return Err(JournalError::SnapshotTooLarge { snapshot_bytes, limit_bytes });
         }
@@ -68,7 +64,7 @@ impl State {
 
     /// Has the slots give up the space for twice `state_bytes`, once that is near the limit.
     pub fn reserve_state_space(&mut self, state_bytes: u64) {
-        let limit_bytes = self.compute_snapshot_limit(QUOTA_PER_SNAPSHOT_BYTE);
+        let limit_bytes = self.compute_snapshot_limit(1);
         let length_bytes = limit_bytes.min(2 * state_bytes) / PAGE_BYTES as u64 * PAGE_BYTES as u64;
         if length_bytes.min(state_bytes + state_bytes / 3) > self.get_max_state_bytes() {
             self.raise_snapshot_share(length_bytes);
@@ -93,8 +89,8 @@ impl State {
         plans.into_iter().find(|&(length, limit)| is_possible(length, limit)).map(|plan| plan.0)
     }
 
-    fn compute_snapshot_limit(&self, quota_divisor: u64) -> u64 {
-        (self.space.quota_bytes.min(MAX_COUNTED_QUOTA_BYTES) / quota_divisor)
+    fn compute_snapshot_limit(&self, factor: u64) -> u64 {
+        (compute_state_space_bytes(self.space.quota_bytes) * factor)
             .max(self.layout.snapshot_area_bytes)
             .max(self.space.snapshot_file_bytes)
     }

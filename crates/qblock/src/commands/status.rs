@@ -47,6 +47,8 @@ fn format_summary(status: &Status) -> String {
     let [stored, free, usable] = [stored_bytes, free_bytes, usable_bytes]
         .map(|size_bytes| size_bytes.map_or("unknown".into(), format_size));
     let space = format!("{free} free, {stored} stored, {usable} usable, each with three copies");
+    let [catalog, catalog_limit] =
+        [status.catalog.catalog_bytes, status.catalog.catalog_limit_bytes].map(format_size);
     let gateways = match (status.gateways.len(), status.unreported_gateways.len()) {
         _ if !has_leader => "unknown".into(),
         (running_count, 0) => running_count.to_string(),
@@ -70,6 +72,7 @@ fn format_summary(status: &Status) -> String {
         ("Gateways", gateways),
         ("Volumes", status.volume_count.to_string()),
         ("Placement", placement),
+        ("Catalog", format!("{catalog} of at most {catalog_limit}")),
         ("Space", space),
         ("Growth", format_growth(status)),
         ("Headroom", headroom.into()),

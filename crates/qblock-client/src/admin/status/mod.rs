@@ -1,5 +1,6 @@
 //! Collects the facts behind `qblock status`, from the controllers or else from the nodes.
 
+mod catalog;
 mod filesystems;
 mod labels;
 mod placement;
@@ -22,6 +23,7 @@ use qblock_protocol::{
 use serde::Serialize;
 use tokio::time::timeout;
 
+pub use self::catalog::CatalogSize;
 use self::filesystems::divide_shared_filesystems;
 use self::labels::list_label_faults;
 use self::placement::count_replica_sets_and_partners;
@@ -66,6 +68,8 @@ pub struct Status {
     pub can_absorb_host_loss: bool,
     pub can_absorb_rack_loss: bool,
     pub volume_count: usize,
+    #[serde(flatten)]
+    pub catalog: CatalogSize,
     /// Some blocks of these volumes, and of their snapshots and clones, can fail to read (R21).
     pub volumes_with_losses: Vec<String>,
     /// Sorted by name, with `node-9` before `node-10`.
@@ -368,6 +372,7 @@ impl Status {
         mut reports: BTreeMap<NodeId, NodeReport>,
         source: ReportSource,
     ) -> Self {
+        self.catalog = CatalogSize::compute(state, &reports);
         divide_shared_filesystems(&mut reports);
         let memberships = count_memberships(state);
         let mut copy_sizes =
@@ -415,6 +420,7 @@ impl Status {
         self.rate_window_seconds.take_if(|_| self.capacity.stored_bytes.is_none());
         self.forecast = Forecast::compute(&self, coverage);
         assess_health(&mut self, state);
+        self.activities.extend(self.catalog.format_warning());
         self
     }
 }

@@ -51,11 +51,15 @@ impl Metrics {
         {
             self.add_gauge("can_absorb_loss", help, &[("domain", domain)], value.into());
         }
-        let Status { availability, capacity, forecast, rates, .. } = status;
+        let Status { availability, capacity, catalog, forecast, rates, .. } = status;
         let mut add_gauge = |name, help, value| self.add_gauge(name, help, &[], value);
         let has_leader = status.controller_error.is_none();
         add_gauge("controllers_available", "1 if a leader serves requests", has_leader.into());
         add_gauge("volumes", "Volumes in the catalog", status.volume_count as f64);
+        let [size, limit] =
+            [catalog.catalog_bytes, catalog.catalog_limit_bytes].map(|it| it as f64);
+        add_gauge("catalog_bytes", "Size of the catalog of volumes and snapshots", size);
+        add_gauge("catalog_limit_bytes", "Size at which the catalog stops growing", limit);
         let volume_count = status.volumes_with_losses.len() as f64;
         add_gauge("volumes_with_losses", "Volumes whose latest writes may be lost", volume_count);
         add_gauge("groups", "Placement groups", status.group_count.into());
