@@ -5,8 +5,8 @@ use std::iter::successors;
 
 use qblock_protocol::message::control::{ControlError, OpenTarget, VolumeCommand};
 use qblock_protocol::{
-    AttachEpoch, BLOCK_BYTES, ClaimState, Parent, Snapshot, VolumeEntry, VolumeId, VolumeLimits,
-    guard,
+    AttachEpoch, BLOCK_BYTES, ClaimState, MAX_CATALOG_BYTES, Parent, Snapshot, VolumeEntry,
+    VolumeId, VolumeLimits, guard,
 };
 
 use super::access::{check_closed, check_no_active_claim, restore_closed_claims};
@@ -15,8 +15,6 @@ use super::snapshot::get_snapshot;
 use super::{CommandResult, Output, StateMachine, Survey};
 use crate::validation::{ensure_argument, ensure_value, validate_name, validate_volume_size};
 
-/// Limit on volumes, snapshots and reverts together. It keeps the whole state within one frame.
-const MAX_CATALOG_ENTRY_COUNT: usize = 100_000;
 /// A read of an unwritten block costs one quorum read per ancestor.
 const MAX_CLONE_DEPTH: usize = 64;
 const MAX_LISTED_CLONES: usize = 20;
@@ -221,8 +219,8 @@ impl StateMachine {
 
     pub(super) fn check_catalog_limit(&self) -> Result<(), ControlError> {
         ensure_argument!(
-            self.state.catalog_entry_count() < MAX_CATALOG_ENTRY_COUNT,
-            "the cluster has reached the limit of {MAX_CATALOG_ENTRY_COUNT} volumes and snapshots"
+            self.state.catalog_bytes() < MAX_CATALOG_BYTES,
+            "the catalog has reached its limit of {MAX_CATALOG_BYTES} bytes; delete volumes or snapshots"
         );
         Ok(())
     }

@@ -29,8 +29,6 @@ pub(crate) struct IndexedState {
     clones: BTreeSet<(VolumeId, VolumeId)>,
     /// The volumes that have a deletion intent.
     intent_volume_ids: BTreeSet<VolumeId>,
-    /// Number of volumes, snapshots and branches.
-    catalog_entry_count: usize,
     catalog_bytes: u64,
     /// Kept while only volumes change.
     map_bytes: OnceCell<u64>,
@@ -59,8 +57,8 @@ impl IndexedState {
         self.intent_volume_ids.iter().filter_map(|&volume_id| self.cluster.get_volume(volume_id))
     }
 
-    pub fn catalog_entry_count(&self) -> usize {
-        self.catalog_entry_count
+    pub fn catalog_bytes(&self) -> u64 {
+        self.catalog_bytes
     }
 
     /// Estimates the size of the encoded state once every volume is attached.
@@ -270,7 +268,6 @@ impl IndexedState {
             if !volume.deletion_intents.is_empty() {
                 self.intent_volume_ids.insert(volume.volume_id);
             }
-            self.catalog_entry_count += count_catalog_entries(volume);
             self.catalog_bytes += volume.estimate_encoded_bytes();
         }
         for (group_id, group) in &update.groups {
@@ -291,13 +288,8 @@ impl IndexedState {
         if let Some(parent) = volume.parent {
             self.clones.remove(&(parent.volume_id, volume_id));
         }
-        self.catalog_entry_count -= count_catalog_entries(volume);
         self.catalog_bytes -= volume.estimate_encoded_bytes();
     }
-}
-
-fn count_catalog_entries(volume: &VolumeEntry) -> usize {
-    1 + volume.snapshots.len() + volume.branches.len()
 }
 
 /// Iterates over the distinct nodes that belong to or join `group`.

@@ -13,7 +13,7 @@ use super::released_names::format_snapshot_key;
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, validate_label, validate_name};
 
-/// Every change of a volume sends its whole entry, with all its snapshots, to every process.
+/// Each process copies a volume's snapshots at every change of its entry.
 const MAX_SNAPSHOTS_PER_VOLUME: usize = 1024;
 /// Temporary snapshots have their own limit, so that a volume can always be exported.
 const MAX_TEMPORARY_SNAPSHOTS_PER_VOLUME: usize = 16;

@@ -7,8 +7,8 @@ use qblock_protocol::message::control::{
     AdminCommand, Administer, HoldScope, NodeDescription, PoolCommand, Setting, VolumeCommand,
 };
 use qblock_protocol::{
-    AttachEpoch, ClusterState, ClusterVersion, GroupId, HistoryId, Holder, LayerId, NodeId,
-    Revision, Role, Snapshot, StateUpdate, VolumeEntry, VolumeId,
+    AttachEpoch, ClusterState, ClusterVersion, GroupId, HistoryId, Holder, LayerId,
+    MAX_CATALOG_BYTES, NodeId, Revision, Role, Snapshot, StateUpdate, VolumeEntry, VolumeId,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -111,7 +111,7 @@ fn describe_machine(machine: &StateMachine) -> impl PartialEq + use<> {
         let volume = state.find_volume(name)?;
         Some((volume.volume_id, state.iter_clones(volume.volume_id).count()))
     });
-    let counts = (state.catalog_entry_count(), state.iter_volumes_with_intents().count());
+    let counts = (state.catalog_bytes(), state.iter_volumes_with_intents().count());
     let sizes = (state.estimate_encoded_bytes(), state.get_group_count(NodeId::new(1)));
     (encode_value(machine), volumes, counts, sizes)
 }
@@ -243,6 +243,26 @@ fn logs_and_distributes_each_change_of_a_large_catalog_in_300_bytes() {
         assert_eq!(state.merge(update).volumes.len(), 1);
         assert!(state == *leader.cluster());
     }
+}
+
+#[test]
+fn accepts_420_000_snapshots_and_refuses_growth_at_limit_of_bytes() {
+    let mut machine = create_large_catalog(10_000);
+    let create_snapshot = |request_id: u64| {
+        let snapshot_name = request_id.to_string();
+        create_volume_command(request_id, VolumeCommand::CreateSnapshot { snapshot_name })
+    };
+    let free_bytes = MAX_CATALOG_BYTES - machine.state().catalog_bytes();
+    assert!(free_bytes > MAX_CATALOG_BYTES / 5, "the status would warn: free_bytes={free_bytes}");
+    machine.apply_command(create_snapshot(1)).unwrap();
+    let name = "x".repeat(free_bytes as usize);
+    machine.state.publish_volumes([VolumeEntry { name, ..VolumeEntry::default() }]);
+
+    let error = machine.apply_command(create_snapshot(2)).unwrap_err();
+
+    assert!(error.to_string().contains("the catalog has reached its limit"), "error={error}");
+    let deletion = VolumeCommand::DeleteSnapshot { snapshot_name: "1".into() };
+    machine.apply_command(create_volume_command(3, deletion)).unwrap();
 }
 
 #[test]
