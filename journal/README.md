@@ -86,7 +86,8 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 
 - [state-distribution](state-distribution.md): How nodes and gateways receive the cluster state. **Partly replaced:** the nodes' positions in the controllers, by [confirming-a-start](confirming-a-start.md).
 - [leader-relay](leader-relay.md): Reaching the leader through a follower.
-- [logged-effects](logged-effects.md): The Raft log holds effects, not commands.
+- [logged-effects](logged-effects.md): The Raft log holds effects, not commands. **Partly replaced:** whole volume entries, by [catalog-deltas](catalog-deltas.md).
+- [catalog-deltas](catalog-deltas.md): Updates and logs omit a volume's unchanged snapshots; the catalog's limit is a size.
 - [tagged-encoding](tagged-encoding.md): A field mask before each stored struct.
 - [access-control](access-control.md): Revocation, enrollment and renewal of certificates.
 
