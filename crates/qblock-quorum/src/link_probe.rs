@@ -1,16 +1,22 @@
 //! Probes the links that the leader assigns to a controller or gateway.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_protocol::message::link::{PROBE_BYTES, ProbeLink, ProcessName, ReportLinks};
+use futures::{StreamExt, stream};
+use qblock_protocol::message::link::{
+    AnnounceLeaderlessGateway, PROBE_BYTES, ProbeLink, ProcessName, ReportLinks,
+};
 use qblock_rpc::Connection;
 use tokio::time::{sleep, timeout};
 
 use crate::Cluster;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Several, so that an unreachable or stopping node interrupts no announcement.
+const ANNOUNCEMENT_NODE_COUNT: usize = 3;
 
 impl Cluster {
     pub async fn run_link_probes(&self) -> Infallible {
@@ -31,6 +37,30 @@ impl Cluster {
             }
             sleep(PROBE_INTERVAL).await;
         }
+    }
+
+    /// Keeps some of the nodes at `addresses` informed that the gateway `name` reaches no leader, until the
+    /// future is dropped.
+    pub async fn announce_leaderless_gateway(
+        &self,
+        name: String,
+        addresses: &[String],
+    ) -> Infallible {
+        let request = &AnnounceLeaderlessGateway { name };
+        let inform_node = async |address: &String| {
+            let connection = self.connect_node_address(address);
+            loop {
+                let result = timeout(self.config.call_timeout, connection.call(request)).await;
+                sleep(PROBE_INTERVAL).await;
+                if !matches!(result, Ok(Ok(()))) {
+                    return;
+                }
+            }
+        };
+        stream::iter(addresses.iter().cycle())
+            .for_each_concurrent(ANNOUNCEMENT_NODE_COUNT, inform_node)
+            .await;
+        pending().await
     }
 
     /// Uses a connection of its own, because a lost packet stalls every later message.

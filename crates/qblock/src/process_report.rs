@@ -7,14 +7,16 @@ use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Error, anyhow};
+use anyhow::{Error, Result, bail};
 use qblock_client::ClusterDirectory;
 use qblock_gateway::{Gateway, GatewayCounters};
-use qblock_protocol::message::control::{ProcessReport, ReportProcess};
+use qblock_protocol::message::control::{ControllerList, ProcessReport, ReportProcess};
 use qblock_protocol::message::inspect::VolumeActivity;
+use qblock_protocol::message::link::format_admin_gateway_name;
 use qblock_protocol::message::traffic::ReportCompletedRequests;
 use qblock_protocol::{Role, VersionRange};
 use qblock_quorum::{Cluster, ControllersUnavailable};
+use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::authority::{read_current_certificate, run_renewal};
@@ -91,21 +93,43 @@ impl<'a> ProcessReporter<'a> {
     async fn send_reports(&self) -> Error {
         let mut directory = self.directory.clone();
         let is_node = directory.certificate().identity.role == Role::Node;
+        let interval = if is_node { NODE_REPORT_INTERVAL } else { REPORT_INTERVAL };
+        loop {
+            let list = tokio::select! {
+                result = self.report_until_reply(interval) => match result {
+                    Ok(list) => list,
+                    Err(error) => return error,
+                },
+                never = self.announce_missing_leader(), if self.gateway.is_some() => match never {},
+            };
+            directory.update_controllers(&self.cluster, &list.controllers).await;
+            sleep(interval).await;
+        }
+    }
+
+    /// Fails only if the controllers refuse the process's certificate.
+    async fn report_until_reply(&self, retry_delay: Duration) -> Result<ControllerList> {
         loop {
             let request = ReportProcess { report: Some(self.create_report().await) };
             match self.cluster.call_controller(&request).await {
-                Ok(Ok(list)) => {
-                    directory.update_controllers(&self.cluster, &list.controllers).await
-                }
+                Ok(Ok(list)) => return Ok(list),
                 Err(ControllersUnavailable { refusal: Some(refusal), .. }) => {
-                    return anyhow!(
-                        "{refusal}; a removed process can return only under a new name"
-                    );
+                    bail!("{refusal}; a removed process can return only under a new name");
                 }
                 result => tracing::debug!(?result, "cannot report to the controllers"),
             }
-            sleep(if is_node { NODE_REPORT_INTERVAL } else { REPORT_INTERVAL }).await;
+            sleep(retry_delay).await;
         }
+    }
+
+    /// Starts once a report is overdue. The leader may not know that this process runs: its gateway can have
+    /// recorded a stop, or another process can report under its name.
+    async fn announce_missing_leader(&self) -> Infallible {
+        sleep(3 * REPORT_INTERVAL).await;
+        let mut addresses = self.directory.read_node_addresses();
+        addresses.shuffle(&mut rand::rng());
+        let name = select_gateway_name(self.directory);
+        self.cluster.announce_leaderless_gateway(name, &addresses).await
     }
 
     async fn report_completed_requests(&self) -> Infallible {
@@ -137,6 +161,14 @@ impl<'a> ProcessReporter<'a> {
             nbd_uri: self.nbd_uri.clone().map(ServerUri::into_string),
             gateway: counters.map(|counters| Box::new(counters.to_report())),
         }
+    }
+}
+
+/// The gateways of one name share their claims, and an administrator's certificate can be on many machines.
+pub fn select_gateway_name(directory: &ClusterDirectory) -> String {
+    match directory.certificate().identity.role {
+        Role::Gateway => directory.name().into(),
+        _ => format_admin_gateway_name(directory.name(), &read_host_name()),
     }
 }
 

@@ -10,6 +10,7 @@ mod discard_queue;
 mod expired_slots;
 mod inspect;
 mod key_order;
+mod leaderless_gateways;
 mod new_keys;
 mod patches;
 mod predecessor;
@@ -44,7 +45,7 @@ use crate::route::bind_handler;
 
 pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Router<Session> {
     let announcements = Rc::new(Announcements::new(replica));
-    router
+    leaderless_gateways::add_routes(router)
         .route(bind_handler(&announcements, Announcements::list_clients))
         .route(bind_handler(&announcements, Announcements::close_lost_announcements))
         .route(async move |session: Rc<Session>, request| {

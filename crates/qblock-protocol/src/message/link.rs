@@ -9,6 +9,8 @@ use super::control::ControlReply;
 use crate::{Role, define_methods};
 
 define_methods! {
+    288: AnnounceLeaderlessGateway => (), [Admin, Gateway];
+    289: ListLeaderlessGateways => BTreeSet<String>, [Admin];
     290: ProbeLink => ProbeLink, [Admin, Controller, Gateway];
     291: ReportLinks => ControlReply<LinkAssignment>, [Admin, Controller, Gateway];
     292: CheckLinks => ControlReply<LinkStatus>, [Admin];
@@ -65,6 +67,16 @@ pub struct GetLinkStatus;
 /// Asks a node for the names in the gateway certificates of its open connections.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListConnectedGateways;
+
+/// Tells a node that a gateway's process reaches no leader. It holds until the connection ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceLeaderlessGateway {
+    pub name: String,
+}
+
+/// Asks a node for the names in the [`AnnounceLeaderlessGateway`] requests of its open connections.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListLeaderlessGateways;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LinkStatus {

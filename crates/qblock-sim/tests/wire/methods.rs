@@ -80,6 +80,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     position: StorePositions, ReportPosition, ConfirmStart, FetchPosition;
     position: StoreOnLeader, RecordPosition, CheckReboot, StoreOnWitnesses;
     relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;
+    link: AnnounceLeaderlessGateway, ListLeaderlessGateways;
     link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus, ListConnectedGateways;
     traffic: ReportCompletedRequests, ListRequestRates, ListRepairedBytes;
     authority: RequestCertificate;

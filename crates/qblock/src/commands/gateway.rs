@@ -8,12 +8,11 @@ use std::thread::available_parallelism;
 use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use clap::{Subcommand, value_parser};
-use qblock_client::{ClientConfig, ClientKind, ClusterDirectory, WritePath};
+use qblock_client::{ClientConfig, ClientKind, WritePath};
 use qblock_disk::start_heap_prefaulting;
 use qblock_gateway::{CHECK_OPTION, Gateway, GatewayConfig, answer_check};
 use qblock_nbd::Address;
 use qblock_protocol::Role;
-use qblock_protocol::message::link::format_admin_gateway_name;
 use sd_notify::NotifyState;
 
 use super::GlobalOptions;
@@ -25,8 +24,8 @@ use crate::earlier_release::{
 use crate::export_uri::ServerUri;
 use crate::gateway_signals::GatewaySignals;
 use crate::output::format_table;
-use crate::process_report::ProcessReporter;
-use crate::service::{PollingOption, open_client_directory, read_host_name, resolve_address};
+use crate::process_report::{ProcessReporter, select_gateway_name};
+use crate::service::{PollingOption, open_client_directory, resolve_address};
 use crate::units::{parse_label, parse_size};
 
 const DEFAULT_SOCKET_NAME: &str = "nbd.sock";
@@ -111,14 +110,6 @@ async fn print_gateway_list(options: &GlobalOptions) -> Result<()> {
         });
         format_table(["NAME", "STATE", "VERSION", "OPEN VOLUMES", "RELOADS"], rows)
     })
-}
-
-/// The gateways of one name share their claims, and an administrator's certificate can be on many machines.
-fn select_gateway_name(directory: &ClusterDirectory) -> String {
-    match directory.certificate().identity.role {
-        Role::Gateway => directory.name().into(),
-        _ => format_admin_gateway_name(directory.name(), &read_host_name()),
-    }
 }
 
 async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use qblock_client::admin::{Admin, Status};
-use qblock_protocol::Role;
 use qblock_protocol::message::control::HoldScope;
-use qblock_protocol::message::link::{CheckLinks, LinkStatus, ListConnectedGateways, ProcessName};
+use qblock_protocol::message::link::{
+    CheckLinks, LinkStatus, ListConnectedGateways, ListLeaderlessGateways, ProcessName,
+};
+use qblock_protocol::{Method, Role};
 use tokio::time::{Instant, sleep};
 
 /// Exceeds two rounds of probes that time out, and the time after which a gateway counts as down.
@@ -131,7 +133,7 @@ async fn check_silent_gateways(admin: &Admin, links: &LinkStatus, status: &Statu
     }
     let stopped_names = &silent_names & &admin.cluster().state().gateways().value.stopped_names;
     if !stopped_names.is_empty()
-        && let Some(connected_names) = fetch_connected_gateways(admin, status).await
+        && let (connected_names, true) = query_nodes(admin, status, &ListConnectedGateways).await
     {
         silent_names.retain(|name| !stopped_names.contains(name) || connected_names.contains(name));
     }
@@ -142,12 +144,25 @@ async fn check_silent_gateways(admin: &Admin, links: &LinkStatus, status: &Statu
              remove` if its guests have ended"
         );
     }
+    // A node of an earlier build refuses the request, and a gateway informs several nodes.
+    if let Some(name) = query_nodes(admin, status, &ListLeaderlessGateways).await.0.first() {
+        bail!(
+            "a process of gateway {name:?} reaches no leader, and does not report which nodes it reaches; \
+             reconnect it to the controllers, or stop it"
+        );
+    }
     Ok(())
 }
 
-/// Returns `None` unless every running node replies.
-async fn fetch_connected_gateways(admin: &Admin, status: &Status) -> Option<BTreeSet<String>> {
+/// Returns the names that the running nodes list, and whether all of them have replied.
+async fn query_nodes(
+    admin: &Admin,
+    status: &Status,
+    request: &impl Method<Reply = BTreeSet<String>>,
+) -> (BTreeSet<String>, bool) {
     let calls = (status.nodes.iter().filter(|node| node.state.is_running()))
-        .map(|node| admin.cluster().call_node(node.node_id, &ListConnectedGateways));
-    Some(try_join_all(calls).await.ok()?.into_iter().flatten().collect())
+        .map(|node| admin.cluster().call_node(node.node_id, request));
+    let results = join_all(calls).await;
+    let is_complete = results.iter().all(Result::is_ok);
+    (results.into_iter().flatten().flatten().collect(), is_complete)
 }
