@@ -132,6 +132,21 @@ impl Volume {
         })
     }
 
+    /// Completes once an operator has asked the users that know the head's size as `known_bytes` to reconnect.
+    pub fn wait_for_reconnection_request(
+        &self,
+        known_bytes: u64,
+    ) -> impl Future<Output = ()> + use<> {
+        let (state, is_head) = (Rc::clone(&self.state), !self.is_read_only());
+        async move {
+            let is_outdated =
+                |entry: &VolumeEntry| is_head && known_bytes < entry.reconnection_size_bytes;
+            while !state.context.get_volume(state.volume_id).is_ok_and(|it| is_outdated(&it)) {
+                state.context.cluster.wait_for_state_change().await;
+            }
+        }
+    }
+
     pub fn volume_id(&self) -> VolumeId {
         self.state.volume_id
     }

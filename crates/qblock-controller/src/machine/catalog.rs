@@ -132,6 +132,10 @@ impl StateMachine {
                 self.accept_losses(&mut volume, loss_change_count)?
             }
             VolumeCommand::Resize { size_bytes } => resize_volume(&mut volume, size_bytes)?,
+            VolumeCommand::RequestReconnection => {
+                volume.reconnection_size_bytes = volume.size_bytes;
+                return Ok(self.publish_access_change(volume, None));
+            }
             VolumeCommand::Set { max_iops, max_bandwidth, pool } => {
                 set_limits(&mut volume.limits, max_iops, max_bandwidth)?;
                 volume.pool = pool.unwrap_or(volume.pool);

@@ -339,12 +339,17 @@ impl<S: ByteStream> Worker<S> {
         if let Some(revocation) =
             volume.wait_for_revocation().filter(|_| guard!("W1.revocation-closes-connection"))
         {
-            let stop = stop.clone();
-            spawn_local(async move {
-                stop.run_until_cancelled(revocation).await;
-                stop.cancel();
-            });
+            spawn_cancellation(stop.clone(), revocation);
         }
+        let request = volume.wait_for_reconnection_request(session.get_export_bytes());
+        let export_name = name.to_string();
+        spawn_cancellation(stop.clone(), async move {
+            request.await;
+            tracing::info!(
+                export_name,
+                "closing an NBD connection, so that it learns the new size"
+            );
+        });
         let device = VolumeDevice::new(name, volume, &self.counters, &self.poller);
         self.counters.borrow_mut().open_connection_count += 1;
         let result = session.serve(&device, write_tracker, pause, stop.cancelled()).await;
@@ -359,4 +364,12 @@ impl<S: ByteStream> Worker<S> {
             tracing::info!(export_name = %name, is_client_lost, "NBD connection ended without NBD_CMD_DISC");
         }
     }
+}
+
+/// Cancels `token` once `event` completes.
+fn spawn_cancellation(token: CancellationToken, event: impl Future<Output = ()> + 'static) {
+    spawn_local(async move {
+        token.run_until_cancelled(event).await;
+        token.cancel();
+    });
 }

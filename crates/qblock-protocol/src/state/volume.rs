@@ -121,6 +121,9 @@ pub struct VolumeEntry {
     /// Whether the controllers skip the epoch after the issued one. An earlier build can have issued that too (R5).
     #[serde(default, skip_serializing_if = "is_default")]
     pub has_reserved_epoch: bool,
+    /// A gateway closes each connection to the head that was told a smaller size.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reconnection_size_bytes: u64,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

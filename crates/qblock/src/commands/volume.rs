@@ -75,6 +75,10 @@ pub enum Command {
         /// The new total size
         #[arg(long, value_parser = parse_size)]
         size: u64,
+        /// Close this volume's NBD connections that have an earlier size. A guest needs reconnect-delay,
+        /// and any other client fails
+        #[arg(long)]
+        reconnect: bool,
     },
     /// Limit a volume's request rate, or move it to a pool
     #[command(group = ArgGroup::new("values").required(true).multiple(true))]
@@ -161,8 +165,15 @@ impl Command {
                 admin.change_volume(&name, VolumeCommand::Delete { is_forced: force }).await?;
                 format!("Deleted volume {name:?}.")
             }
-            Self::Resize { name, size } => {
+            Self::Resize { name, size, reconnect } => {
                 admin.change_volume(&name, VolumeCommand::Resize { size_bytes: size }).await?;
+                if reconnect {
+                    let result =
+                        admin.change_volume(&name, VolumeCommand::RequestReconnection).await;
+                    result.context(
+                        "the volume has the new size; repeat the command to reconnect its clients",
+                    )?;
+                }
                 format!("Resized volume {name:?} to {}.", format_size(size))
             }
             Self::Set { name, max_iops, max_bandwidth, pool, no_pool } => {

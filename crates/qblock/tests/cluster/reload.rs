@@ -1,4 +1,4 @@
-//! Reloading a gateway with SIGHUP.
+//! Reloading a gateway with SIGHUP, and making the clients of a grown volume reconnect.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -260,4 +260,24 @@ fn closes_only_tls_connection_whose_client_then_reconnects() {
     assert!(line.contains("export_name=remote is_client_lost=true"), "line={line}");
     write_remotely();
     local.write_all(0, &generate_data(1, MIB));
+}
+
+#[test]
+fn closes_only_outdated_connections_of_resized_volume_and_only_on_request() {
+    let (cluster, data) = (TestCluster::start("--nodes 3"), generate_data(1, MIB));
+    let [outdated, other] = ["disk", "other"].map(|name| cluster.create_volume(name, "1MiB"));
+    cluster.run("snapshot create disk@first");
+    let snapshot = cluster.open_volume(0, "disk@first");
+    cluster.run("volume resize disk --size 2MiB");
+    let current = cluster.open_volume(0, "disk");
+    cluster.reload_gateway("gateway-0");
+    outdated.write_all(0, &data);
+
+    cluster.run("volume resize disk --size 2MiB --reconnect");
+
+    assert_eq!(outdated.read(0, 1).unwrap_err().get_code(), None);
+    current.write_all(MIB, &data);
+    other.write_all(0, &data);
+    snapshot.assert_content(0, &[0; 512]);
+    cluster.assert_fails("volume resize disk --size 1MiB --reconnect", "cannot shrink");
 }

@@ -63,7 +63,7 @@ impl StateMachine {
     }
 
     /// Publishes `volume` unless it is unchanged.
-    fn publish_access_change(
+    pub(super) fn publish_access_change(
         &mut self,
         volume: VolumeEntry,
         attachment_id: Option<AttachmentId>,

@@ -233,6 +233,9 @@ pub enum VolumeCommand {
     AcceptLosses {
         loss_change_count: u32,
     },
+    /// Makes the gateways close the connections that were opened before the latest `Resize`, so that their
+    /// clients reconnect and learn the size. Returns once the responsive gateways know that.
+    RequestReconnection,
 }
 
 impl VolumeCommand {

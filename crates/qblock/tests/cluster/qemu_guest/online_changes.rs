@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
+use serde_json::json;
+
 use super::machine::{VirtualMachine, prepare_guest};
-use crate::support::TestCluster;
+use crate::support::{MIB, TestCluster};
 
 /// Boots a guest on a new volume with a filesystem, and starts its workload.
 fn start_working_guest(
@@ -46,4 +48,30 @@ fn guests_without_reconnect_delay_survive_100_reloads() {
     assert_eq!(cluster.run_json("gateway list")[0]["reload_count"], 100);
     guests.into_iter().for_each(VirtualMachine::quit);
     cluster.run_until_success("volume delete bare --yes");
+}
+
+#[test]
+#[ignore = "requires Debian on x86-64 with e2fsprogs, and downloads QEMU and a kernel with apt-get"]
+fn guest_grows_and_writes_new_last_block_while_other_guest_keeps_its_connection() {
+    let (guest_directory, cluster) =
+        (prepare_guest(), TestCluster::start("--nodes 3 --quota 128MiB"));
+    let mut other_guest = start_working_guest(&cluster, &guest_directory, ("other", true), 0);
+
+    for (name, is_by_id) in [("attached", true), ("bare", false)] {
+        let mut guest = start_working_guest(&cluster, &guest_directory, (name, is_by_id), 120);
+
+        cluster.run(&format!("volume resize {name} --size 64MiB --reconnect"));
+        let command_line = json!({ "command-line": "qemu-io disk \"read -q 0 512\"" });
+        guest.call_monitor("human-monitor-command", command_line);
+        guest.call_monitor("block_resize", json!({ "node-name": "disk", "size": 64 * MIB }));
+
+        guest.run_command(
+            "until [ $(blockdev --getsize64 /dev/vda) = 67108864 ]; do sleep 0.1; done",
+        );
+        guest.run_command("printf last | dd of=/dev/vda bs=1 seek=67108860 conv=fsync");
+        assert_no_error(&mut guest);
+        cluster.open_volume(0, name).assert_content(64 * MIB - 4, b"last");
+    }
+
+    assert_no_error(&mut other_guest);
 }
