@@ -198,7 +198,7 @@ async fn send_heartbeats(
             omitted_volumes,
             report: sender.reporter.create_report(),
         };
-        let failure = match replica.cluster.call_controller(&request).await {
+        let failure = match call_leader(replica, &request).await {
             // State that cannot be stored would accumulate in memory.
             Ok(Ok(_)) if request.report.disk_stall_seconds.is_some() => None,
             Ok(Ok(reply)) => {
@@ -223,6 +223,22 @@ async fn send_heartbeats(
         let delay = replica.scheduler.align_delay(replica.config.membership.heartbeat_interval);
         timeout(delay, replica.events.report_changed.notified()).await.ok();
     }
+}
+
+async fn call_leader(
+    replica: &Replica,
+    heartbeat: &Heartbeat,
+) -> Result<Result<HeartbeatReply, ControlError>, ControllersUnavailable> {
+    #[cfg(feature = "synthetic")]
+    {
+        use qblock_protocol::next_version::{NEXT_VERSION, NextHeartbeat};
+        let cluster_version = replica.cluster.state().cluster_version();
+        if cluster_version >= NEXT_VERSION {
+            let request = NextHeartbeat { cluster_version, heartbeat: heartbeat.clone() };
+            return replica.cluster.call_controller(&request).await;
+        }
+    }
+    replica.cluster.call_controller(heartbeat).await
 }
 
 /// Returns the revision of the reply's update.

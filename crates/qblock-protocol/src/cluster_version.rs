@@ -46,20 +46,16 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// No earlier release could negotiate, so the first version has no previous one.
-    const RELEASED: Self = Self { oldest: ClusterVersion(4), newest: ClusterVersion(4) };
+    pub(crate) const RELEASED: Self = Self { oldest: ClusterVersion(4), newest: ClusterVersion(4) };
 
     /// Returns the range of this build.
     pub fn get_supported() -> Self {
         #[cfg(feature = "synthetic")]
-        {
-            static IS_NEXT_BUILD: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var_os("QBLOCK_TEST_NEXT_BUILD").is_some());
-            if *IS_NEXT_BUILD {
-                return Self {
-                    oldest: Self::RELEASED.newest,
-                    newest: Self::RELEASED.newest.next(),
-                };
-            }
+        if crate::next_version::is_next_build() {
+            return Self {
+                oldest: Self::RELEASED.newest,
+                newest: crate::next_version::NEXT_VERSION,
+            };
         }
         Self::RELEASED
     }

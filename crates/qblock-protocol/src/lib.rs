@@ -10,6 +10,8 @@ pub mod labels;
 mod latency;
 pub mod message;
 mod method;
+#[cfg(feature = "synthetic")]
+pub mod next_version;
 mod page_cache;
 mod pages;
 pub mod proposer;

@@ -32,5 +32,5 @@ pub use cluster::{
     RunningNode,
 };
 pub use network::{Message, NetworkConditions, RuleAction, RuleId, SimulatedNetwork};
-pub use runtime::{Failure, run_on_virtual_clock, wait_until};
+pub use runtime::{Failure, get_process_name, run_on_virtual_clock, wait_until};
 pub use schedule::{FIRST_EXTENDED_SEED, FIRST_STRICT_SEED, FaultKind, Schedule, format_command};

@@ -110,6 +110,11 @@ pub(crate) fn run_as_process<T>(name: &Rc<str>, action: impl FnOnce() -> T) -> T
     output
 }
 
+/// Returns the name of the simulated process that runs the caller.
+pub fn get_process_name() -> Option<Rc<str>> {
+    RUN.with_borrow(|run| run.as_ref().map(|run| run.process_name.clone()))
+}
+
 /// Returns the virtual time since the start of this thread's run, and the running process.
 pub(crate) fn get_run_position() -> Option<(Duration, Rc<str>)> {
     RUN.with_borrow(|run| {

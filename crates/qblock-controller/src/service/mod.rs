@@ -108,7 +108,13 @@ impl Service {
             replica.borrow_machine().cluster().revocations().contains(peer.role, &peer.name)
         });
         let router = add_relay_routes(router, self.replica.clone());
-        let Routes { router, .. } = Routes { service: &self, router }
+        let routes = Routes { service: &self, router };
+        #[cfg(feature = "synthetic")]
+        let routes = match qblock_protocol::next_version::is_next_build() {
+            true => routes.add_leader_route(Leader::handle_next_heartbeat),
+            false => routes,
+        };
+        let Routes { router, .. } = routes
             .add_replica_route(async |replica, request: FetchState| {
                 replica.create_signed_update(request.known_revision).await
             })

@@ -67,6 +67,18 @@ impl Leader {
         Err(ControlError::InvalidArgument(message).into())
     }
 
+    #[cfg(feature = "synthetic")]
+    pub async fn handle_next_heartbeat(
+        &self,
+        connection: &ServerConnection,
+        request: qblock_protocol::next_version::NextHeartbeat,
+    ) -> HandlerResult<qblock_protocol::message::control::HeartbeatReply> {
+        static FIRST_CALL: std::sync::Once = std::sync::Once::new();
+        let cluster_version = request.cluster_version;
+        FIRST_CALL.call_once(|| tracing::info!(%cluster_version, "serving NextHeartbeat"));
+        self.handle_heartbeat(connection, request.heartbeat).await
+    }
+
     fn create_upgrade_status(&self) -> UpgradeStatus {
         let (machine, reports) = (self.borrow_machine(), self.processes.borrow());
         let cluster_version = machine.cluster().cluster_version();

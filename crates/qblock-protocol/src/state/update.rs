@@ -67,8 +67,10 @@ impl Serialize for StateUpdate {
         if serializer.is_human_readable() {
             return BorrowedFields(self).serialize(serializer);
         }
-        (self.cluster_version, Bytes::from(encode_value(&BorrowedFields(self))))
-            .serialize(serializer)
+        let bytes = Bytes::from(encode_value(&BorrowedFields(self)));
+        #[cfg(feature = "synthetic")]
+        let bytes = crate::next_version::convert_state_bytes(self.cluster_version, bytes);
+        (self.cluster_version, bytes).serialize(serializer)
     }
 }
 
@@ -85,6 +87,8 @@ impl<'de> Deserialize<'de> for StateUpdate {
                  {supported}; the upgrade was finalized, so run the later release"
             )));
         }
+        #[cfg(feature = "synthetic")]
+        let bytes = crate::next_version::convert_state_bytes(cluster_version, bytes);
         let Fields(update) = decode_value(&bytes).map_err(D::Error::custom)?;
         Ok(Self { cluster_version, ..update })
     }

@@ -5,9 +5,10 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use qblock_disk::MemoryDisk;
+use qblock_protocol::message::control::{ProcessReport, ReportProcess};
 use qblock_protocol::timeouts::CALL_TIMEOUT;
-use qblock_protocol::{Role, VolumeId};
-use qblock_quorum::ClusterConfig;
+use qblock_protocol::{Role, VersionRange, VolumeId};
+use qblock_quorum::{Cluster as ClusterView, ClusterConfig};
 use qblock_rpc::Network;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -201,6 +202,19 @@ impl Cluster {
             }
         };
         host.process.replace(Some((process, endpoint)));
+    }
+
+    /// Makes the running process report the cluster versions of its build, as `qblock` does periodically.
+    pub fn start_process_report(&self, name: &str) {
+        let host = self.get_host(name);
+        let Some((process, endpoint)) = &*host.process.borrow() else { return };
+        let config = self.create_cluster_config(&host);
+        let view = ClusterView::new(Rc::new(endpoint.clone()), config, self.generate_seed());
+        process.spawn(async move {
+            let cluster_versions = VersionRange::get_supported();
+            let report = Some(ProcessReport { cluster_versions, ..ProcessReport::default() });
+            view.call_controller(&ReportProcess { report }).await.ok()
+        });
     }
 
     /// Restarts the node on another address.

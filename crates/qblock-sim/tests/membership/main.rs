@@ -19,3 +19,4 @@ mod row_grants;
 mod slow_member;
 mod spread;
 mod support;
+mod upgrade;

@@ -1,5 +1,6 @@
 //! The rolling upgrade of docs/operate.md, to a build that supports a test-only next cluster version.
 
+use std::fs;
 use std::process::Output;
 
 use qblock::launcher::Signal;
@@ -9,10 +10,27 @@ use crate::support::{MIB, TestCluster, VerifiedVolume, wait_until};
 
 const STORAGE_NAMES: [&str; 6] =
     ["controller-0", "node-0", "controller-1", "node-1", "controller-2", "node-2"];
+const BUILD_VARIABLE: &str = "QBLOCK_TEST_NEXT_BUILD";
+/// Each machine has one process, named as that. Its package is the next build while `NAME.next` exists.
+const MACHINE_FUNCTIONS: &str = r#"
+storage_hosts="controller-0 node-0 controller-1 node-1 controller-2 node-2" hypervisors=gateway-0
+qblock() { QBLOCK_TEST_NEXT_BUILD=$PWD/${machine-monitor-0}.next "$QBLOCK" "$@"; }
+ssh() { (machine=$1; shift; eval "$*"); }
+systemctl() {
+  local name=${machine-monitor-0}
+  case "$name $*" in
+    "gateway-0 reload qblock-gateway") kill -HUP "$(cat "cluster/$name/pid")" ;;
+    node-*" try-restart "*qblock-node@* | controller-*" try-restart "*qblock-controller* | "monitor-0 try-restart "*qblock-monitor*)
+      kill "$(cat "cluster/$name/pid")"
+      flock "cluster/$name/pid" true
+      qblock cluster start-process "$name" ;;
+    *) false ;;
+  esac
+}
+"#;
 
-/// A process that the command starts is of the next build too.
 fn run_next_build(cluster: &TestCluster, arguments: &str) -> Output {
-    cluster.create_command(arguments).env("QBLOCK_TEST_NEXT_BUILD", "1").output().unwrap()
+    cluster.create_command(arguments).env(BUILD_VARIABLE, "1").output().unwrap()
 }
 
 #[track_caller]
@@ -24,15 +42,25 @@ fn wait_for_success(cluster: &TestCluster, arguments: &str) {
     wait_until(read_error, String::is_empty);
 }
 
-fn restart_process(cluster: &TestCluster, name: &str, is_next_build: bool) {
+/// It takes effect at the process's next start or reload.
+fn install_build(cluster: &TestCluster, name: &str, is_next_build: bool) {
+    let path = cluster.resolve_path(&format!("{name}.next"));
+    match is_next_build {
+        true => fs::write(path, "").unwrap(),
+        false => fs::remove_file(path).unwrap(),
+    }
+}
+
+/// Kills the process, and starts its installed build.
+fn restart_process(cluster: &TestCluster, name: &str) {
     if STORAGE_NAMES.contains(&name) {
         wait_for_success(cluster, &format!("maintenance check --host {name}"));
     }
     cluster.kill_process(name);
-    match is_next_build {
-        true => wait_for_success(cluster, &format!("cluster start-process {name}")),
-        false => cluster.start_process(name),
-    }
+    let mut command = cluster.create_command(&format!("cluster start-process {name}"));
+    let output =
+        command.env(BUILD_VARIABLE, cluster.resolve_path(&format!("{name}.next"))).output();
+    assert!(output.as_ref().unwrap().status.success(), "output={output:?}");
 }
 
 /// Waits until exactly the processes in `expected` are not ready, in the given states.
@@ -50,40 +78,55 @@ fn wait_for_blockers(cluster: &TestCluster, expected: &Value) -> Value {
     })
 }
 
+fn has_served_next_method(cluster: &TestCluster) -> bool {
+    STORAGE_NAMES.iter().any(|name| cluster.read_log(name).contains("serving NextHeartbeat"))
+}
+
 #[test]
 fn fails_no_request_during_partial_upgrade_rollback_and_finalization() {
     let cluster = TestCluster::start("--nodes 3 --quota 128MiB --groups 8 --gateways 2");
     let output = wait_until(|| cluster.run("upgrade status"), |text| !text.contains("unknown"));
     assert!(output.contains("The cluster version is 4"), "{output}");
     assert!(cluster.run("upgrade finalize --yes").contains("Nothing to finalize"));
-    restart_process(&cluster, "gateway-0", true);
-    restart_process(&cluster, "monitor-0", true);
+    install_build(&cluster, "monitor-0", true);
+    ["gateway-0", "monitor-0"].iter().for_each(|name| restart_process(&cluster, name));
     let mut volume = VerifiedVolume::create(&cluster, "disk", 8);
 
     volume.run_load(|progress| {
-        let restart_processes = |names: &[&str], is_next_build| {
+        let replace_builds = |names: &[&str], is_next_build| {
             for name in names {
-                restart_process(&cluster, name, is_next_build);
+                install_build(&cluster, name, is_next_build);
+                restart_process(&cluster, name);
                 progress.wait_for_writes(MIB);
             }
+            install_build(&cluster, "gateway-0", is_next_build);
+            let is_serving = |line: &String| line.contains("serving NBD");
+            wait_until(|| cluster.request_reload("gateway-0"), is_serving);
         };
-        restart_processes(&STORAGE_NAMES[..4], true);
+        replace_builds(&STORAGE_NAMES[..4], true);
         let current =
             json!({"controller-2": "current", "node-2": "current", "gateway-1": "current"});
         assert_eq!(wait_for_blockers(&cluster, &current)["can_finalize"], false);
         cluster.assert_fails("upgrade finalize --yes --ignore-down", "node-2");
         cluster.run("snapshot create disk@mixed");
-        restart_processes(&STORAGE_NAMES[..4], false);
+        replace_builds(&STORAGE_NAMES[..4], false);
         cluster.run("snapshot create disk@rolled-back");
 
-        restart_processes(&STORAGE_NAMES, true);
+        replace_builds(&STORAGE_NAMES, true);
         cluster.send_signal("gateway-1", Signal::TERM);
         wait_for_blockers(&cluster, &json!({"gateway-1": "down"}));
         cluster.assert_fails("upgrade finalize --yes", "--ignore-down");
         cluster.assert_fails("upgrade finalize --ignore-down", "--yes");
+        assert!(!has_served_next_method(&cluster));
         wait_for_success(&cluster, "upgrade finalize --yes --ignore-down");
+        wait_until(|| has_served_next_method(&cluster), |&has_served| has_served);
         wait_for_success(&cluster, "snapshot create disk@finalized");
-        restart_processes(&STORAGE_NAMES[..2], true);
+        replace_builds(&STORAGE_NAMES[..2], true);
+
+        install_build(&cluster, "gateway-0", false);
+        let line = cluster.request_reload("gateway-0");
+        assert!(line.contains("cluster_version=5 is active"), "line={line}");
+        progress.wait_for_writes(MIB);
     });
 
     volume.verify_content();
@@ -97,5 +140,25 @@ fn fails_no_request_during_partial_upgrade_rollback_and_finalization() {
     }
     let status = run_next_build(&cluster, "upgrade status --json").stdout;
     assert_eq!(serde_json::from_slice::<Value>(&status).unwrap()["cluster_version"], 5);
+    volume.verify_content();
+}
+
+#[test]
+fn fails_no_request_during_documented_upgrade() {
+    let section =
+        include_str!("../../../../docs/operate.md").split("\n## Upgrade\n").nth(1).unwrap();
+    let blocks = section.split("\n#").next().unwrap().split("```sh\n").skip(1);
+    let commands = Vec::from_iter(blocks.map(|block| block.split("```").next().unwrap()));
+    let cluster = TestCluster::start("--nodes 3 --quota 128MiB --groups 8");
+    restart_process(&cluster, "gateway-0");
+    let mut volume = VerifiedVolume::create(&cluster, "disk", 8);
+
+    volume.run_load(|progress| {
+        cluster.list_processes().iter().for_each(|it| install_build(&cluster, it.name(), true));
+        cluster.run_script(&[MACHINE_FUNCTIONS, &commands.concat()].concat());
+        progress.wait_for_writes(MIB);
+    });
+
+    wait_until(|| has_served_next_method(&cluster), |&has_served| has_served);
     volume.verify_content();
 }
