@@ -6,6 +6,7 @@ use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, checksum};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::shared_payload::{self, DecodedPayload};
@@ -30,7 +31,8 @@ pub enum PagesError {
 ///
 /// The hash is not a CRC, which would be equal for all versions of a page that ends in its own CRC.
 pub fn compute_page_checksum(key: BlockKey, page_index: usize, page: &[u8]) -> u32 {
-    (xxh3_64(page) ^ hash_address(key, page_index)) as u32
+    // The same hash as `xxh3_64`, which is half as fast because it does not detect AVX2 at run time.
+    (XxHash3_64::oneshot(page) ^ hash_address(key, page_index)) as u32
 }
 
 /// Returns the checksum that releases up to 0.2.0 stored. A page keeps it until it is overwritten.
