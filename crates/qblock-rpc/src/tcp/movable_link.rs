@@ -11,6 +11,7 @@ use super::handshake::TlsSession;
 use super::link::{DetachedLink, LinkResources, LocalLink, convert_error};
 use super::link_channel::{Channel, SharedChannel};
 use super::network_thread::NetworkThread;
+use crate::segments::count_body_bytes;
 use crate::{Frame, Link, PartialFrame, PeerIdentity, RpcError, Segments};
 
 pub(super) struct MovableLink {
@@ -82,6 +83,7 @@ impl Link for MovableLink {
     }
 
     fn send_segments(&self, frame: Frame<Segments>) {
+        self.network_thread.record_frame(count_body_bytes(&frame.body));
         self.access_link(|location| match location {
             Location::Local(link) => link.send_frame(frame),
             Location::Remote(channel) => channel.send_frame(frame),
@@ -104,8 +106,8 @@ impl Link for MovableLink {
                 channel.poll_frame(context)
             }
         });
-        if poll.is_ready() {
-            self.network_thread.record_frame();
+        if let Poll::Ready(Ok(frame)) = &poll {
+            self.network_thread.record_frame(count_body_bytes(&frame.body));
         }
         poll
     }
