@@ -92,3 +92,6 @@ A second independent model-run review read the changes to existing tests after 2
 | `idle_guest_survives_failover.py --unlock`, `unlock_admits_guest_of_deleted_volume.py --early-restart`, `unknown_rust_client_volume_deleted.py --restart-nodes` | No longer expected failures, because their cases are conditions whose arguments stand | |
 | `NameReused` beside a successor, in the simulator's checker | Wider only for a restarted gateway after a reuse, which W4 requires | |
 | The simulator's gateway repeats a read after `Reverted` | It would hide one such error without a revert. The `guests` tests do not repeat it | |
+| Doubled attach epochs; the limit of a message in the RPC tests; the isolated leader in `keeps_write_in_flight_during_resolution_without_witnesses_and_restore` | As strict: each follows a changed rule, and keeps its assertions | |
+| Four scripts of late writes | No longer expected failures. Each checks what holds under its condition | |
+| `late_and_dropped_writes.py --no-resend --silent-host` | Weaker, and left so: it runs only with `--id`, because the bare name is a condition | |
