@@ -24,8 +24,10 @@ use crate::StoreFailed;
 use crate::format::{Layout, LogBoundary, Row, RowHeader};
 use crate::state::{PatchWrite, State, TablePageWrite};
 
-/// Slots or table pages that one step plans, which bounds the delay of foreground requests.
+/// Slots or table pages whose writes wait for one proof.
 const PLANNING_BATCH_SIZE: usize = 192;
+/// Table pages that one step plans, which bounds the delay of foreground requests.
+const TABLE_PAGES_PER_STEP: usize = 8;
 
 impl Engine {
     pub(super) async fn run_compactor(self: Rc<Self>) -> Result<(), StoreFailed> {
@@ -107,11 +109,12 @@ impl Engine {
     }
 
     async fn write_patches(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
+        yield_now().await;
         let row_indexes = self.state().list_expiring_slots(tail);
         for row_indexes in row_indexes.chunks(PLANNING_BATCH_SIZE) {
+            yield_now().await;
             let writes = self.state().plan_patch_writes(tail, row_indexes);
             self.write_patch_batch(&writes).await?;
-            yield_now().await;
         }
         Ok(())
     }
@@ -175,13 +178,16 @@ impl Engine {
 
     async fn write_rows(&self, tail: LogBoundary, page_indexes: &[u32]) -> Result<(), StoreFailed> {
         for page_indexes in page_indexes.chunks(PLANNING_BATCH_SIZE) {
-            let writes = self.update_state(|state| state.plan_table_writes(tail, page_indexes));
+            let mut writes = Vec::new();
+            for page_indexes in page_indexes.chunks(TABLE_PAGES_PER_STEP) {
+                yield_now().await;
+                writes.extend(self.update_state(|it| it.plan_table_writes(tail, page_indexes)));
+            }
             let rows = writes.iter().flat_map(|write| &write.rows);
             let sequence = rows.map(|(_, row)| row.sequence).max().unwrap_or_default();
             self.wait_until_proven(sequence).await?;
             self.write_in_batches(&writes, async |write| self.write_table_page(write).await)
                 .await?;
-            yield_now().await;
         }
         Ok(())
     }

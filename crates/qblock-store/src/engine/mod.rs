@@ -65,6 +65,7 @@ struct Signals {
     blocks_written: Notify,
     /// Wakes every waiter: a frame is durable, space was freed or added, or the store failed.
     progress: Notify,
+    failure: Notify,
 }
 
 pub(crate) struct Engine {
@@ -161,7 +162,12 @@ impl Engine {
     }
 
     pub async fn wait_for_failure(&self) -> StoreFailed {
-        self.wait_until(|_| false).await.expect_err("the condition never holds")
+        loop {
+            if let Err(failure) = self.state().log.check_failure() {
+                return failure;
+            }
+            self.signals.failure.notified().await;
+        }
     }
 
     pub async fn wait_for_log_space(
@@ -265,6 +271,7 @@ impl Engine {
         result.map_err(|error| {
             tracing::error!(operation, %error, "disk operation failed; the store is out of service");
             self.signals.progress.notify_waiters();
+            self.signals.failure.notify_waiters();
             let failure = StoreFailed { operation, source: Arc::new(error) };
             self.state.borrow_mut().log.record_failure(failure)
         })
