@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use qblock_disk::{AlignedBuffer, Durability, is_medium_error};
+use qblock_disk::{AlignedBuffer, Durability, build_write_data, is_medium_error};
 use qblock_protocol::{BLOCK_BYTES, BlockKey, PAGE_BYTES, PageMask, Pages};
 
 use super::store_file::StoreFile;
@@ -43,7 +43,7 @@ impl Files {
     pub async fn format_log_extents(&self, extents: &[Range<u64>]) -> io::Result<()> {
         for Range { start, end } in extents.iter().cloned().flat_map(split_transfers) {
             let sectors = create_empty_sectors(start, (end - start) as usize, self.salt);
-            self.data.overwrite_bytes(start, sectors.into_bytes()).await?;
+            self.data.overwrite_bytes(start, sectors).await?;
         }
         if extents.is_empty() { Ok(()) } else { self.data.sync().await }
     }
@@ -111,7 +111,7 @@ impl Files {
     /// Writes zeros to the start of `range` in the data file, and removes that part from `range`.
     pub async fn write_zeros(&self, range: &mut Range<u64>) -> io::Result<()> {
         let length_bytes = (range.end - range.start).min(MAX_TRANSFER_BYTES as u64);
-        let zeros = AlignedBuffer::zeroed(length_bytes as usize).into_bytes();
+        let zeros = build_write_data(length_bytes as usize, |data| data.fill(0));
         self.data.write(range.start, zeros, Durability::Volatile).await?;
         range.start += length_bytes;
         Ok(())

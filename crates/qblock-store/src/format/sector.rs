@@ -3,7 +3,8 @@
 //! A sector is written atomically, and the log is formatted before its first use. A power loss
 //! therefore leaves every sector valid, with the stamp of either its new frame or an earlier one.
 
-use qblock_disk::AlignedBuffer;
+use bytes::Bytes;
+use qblock_disk::build_write_data;
 use qblock_protocol::PAGE_BYTES;
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -60,14 +61,11 @@ impl Stamp {
 }
 
 /// Returns `length_bytes` of valid sectors for `offset_bytes` that belong to no frame.
-pub(crate) fn create_empty_sectors(
-    offset_bytes: u64,
-    length_bytes: usize,
-    salt: u64,
-) -> AlignedBuffer {
-    let mut sectors = AlignedBuffer::zeroed(length_bytes);
-    Stamp::FORMATTED.encode(&mut sectors, offset_bytes, salt);
-    sectors
+pub(crate) fn create_empty_sectors(offset_bytes: u64, length_bytes: usize, salt: u64) -> Bytes {
+    build_write_data(length_bytes, |sectors| {
+        sectors.fill(0);
+        Stamp::FORMATTED.encode(sectors, offset_bytes, salt);
+    })
 }
 
 /// Returns whether all of `sectors`, which were read from `offset_bytes`, have a valid trailer.
