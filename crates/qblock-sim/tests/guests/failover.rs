@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::support::{
     LONG_DELAY, NAMINGS, SHORT_DELAY, assert_command_refused, assert_gateway_usable,
     assert_write_refused, is_by_id, recover, run_by_id, run_by_id_and_name, run_by_name,
-    run_on_raft, run_replacement, start_bare_guest,
+    run_on_raft, run_replacement, start_bare_guest, start_multi_attach_guests,
 };
 
 #[test]
@@ -489,10 +489,7 @@ fn fails_write_that_waited_in_fenced_gateway_of_multi_attach_volume() {
         Fleet::run(
             FleetOptions { is_multi_attach: true, ..FleetOptions::new(naming) },
             async |fleet| {
-                let other_guest = fleet.start_guest(1).await.unwrap();
-                let export_name = fleet.issue_export_name(0).await;
-                let guest = fleet.start_client(0, &export_name, ClientKind::Qemu).await.unwrap();
-                guest.write(0).await.unwrap();
+                let (guest, other_guest) = start_multi_attach_guests(fleet).await;
                 fleet.isolate_gateway(0, RuleAction::Drop);
                 // The write must first read the rest of its block, and so has sent no accept.
                 let write = guest.write(1);

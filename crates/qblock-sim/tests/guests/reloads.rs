@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::support::{
     LONG_DELAY, NAMINGS, SHORT_DELAY, assert_command_refused, assert_write_refused, close_volume,
     recover, run_by_id_and_name, run_by_name, run_replacement, start_bare_guest,
+    start_multi_attach_guests,
 };
 
 async fn request_reload(fleet: &Fleet, gateway_index: usize) -> Result<(), ReloadError> {
@@ -85,10 +86,7 @@ fn fails_write_that_waited_through_takeover_of_multi_attach_volume() {
         Fleet::run(
             FleetOptions { is_multi_attach: true, ..FleetOptions::new(naming) },
             async |fleet| {
-                let other_guest = fleet.start_guest(1).await.unwrap();
-                let export_name = fleet.issue_export_name(0).await;
-                let guest = fleet.start_client(0, &export_name, ClientKind::Qemu).await.unwrap();
-                guest.write(0).await.unwrap();
+                let (guest, other_guest) = start_multi_attach_guests(fleet).await;
                 reload_gateway(fleet, 0).await;
                 fleet.isolate_gateway(0, RuleAction::Drop);
                 let write = guest.write(0);

@@ -57,6 +57,15 @@ pub async fn start_bare_guest(fleet: &Fleet, gateway_index: usize) -> Guest {
     fleet.start_client(gateway_index, VOLUME_NAME, ClientKind::Qemu).await.unwrap()
 }
 
+/// Returns a writer on gateway 0 whose requests may fail, and a reader on gateway 1.
+pub async fn start_multi_attach_guests(fleet: &Fleet) -> (Guest, Guest) {
+    let other_guest = fleet.start_guest(1).await.unwrap();
+    let export_name = fleet.issue_export_name(0).await;
+    let guest = fleet.start_client(0, &export_name, ClientKind::Qemu).await.unwrap();
+    guest.write(0).await.unwrap();
+    (guest, other_guest)
+}
+
 /// A failover, whose guest writes and stops, so that only the catalog can refuse the old one.
 pub async fn run_replacement(fleet: &Fleet, gateway_index: usize) {
     fleet.start_writer(gateway_index).await.shut_down();

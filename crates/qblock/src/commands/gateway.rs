@@ -172,10 +172,13 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
         let counters = serde_json::json!(gateway.collect_counters().await.ok());
         tracing::info!(%counters, "stopping");
     };
-    sd_notify::notify(&[
-        NotifyState::Ready,
-        NotifyState::Status(&format!("Serving, after {reload_count} reloads")),
-    ])?;
+    // After a reload, a failure must not end the connections.
+    match reload_count {
+        0 => sd_notify::notify(&[NotifyState::Ready])?,
+        _ => {
+            _ = sd_notify::notify(&[NotifyState::Status(&format!("Reloaded {reload_count} times"))])
+        }
+    }
     tokio::select! {
         result = gateway.serve(stop) => result?,
         error = reporter.clone().run() => return Err(error),
