@@ -6,7 +6,7 @@ use qblock_protocol::{
     VolumeEntry, VolumeId, guard,
 };
 
-use super::{CommandResult, Output, StateMachine};
+use super::{CommandResult, Output, StateMachine, list_overlapping_claim_ids};
 use crate::validation::ensure_argument;
 
 /// Number of epochs or identifiers that a rebuild skips. It bounds what the lost controllers can
@@ -20,6 +20,11 @@ pub(crate) fn count_rebuilds(revision: Revision) -> u64 {
 /// Ends every attachment that the lost controllers can have issued. The new head layer lies above
 /// any layer that they started, so writes that were acknowledged in such a layer stay visible.
 pub(crate) fn fence_volume(volume: &mut VolumeEntry) {
+    // The nodes store a claim before the leader asks the holder, so its mark can be lost (W3).
+    let overlapping_ids = list_overlapping_claim_ids(volume);
+    for claim in volume.claims.iter_mut().filter(|_| guard!("W3.rebuild-marks-overlap")) {
+        claim.overlaps_writer |= overlapping_ids.contains(&claim.claim_id);
+    }
     // A reserved epoch follows each issued one.
     let unclean_epoch =
         AttachEpoch::new(volume.attach_epoch.get().saturating_add(2 * REBUILD_MARGIN));

@@ -18,8 +18,9 @@ use qblock_sim::fleet::{
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    LONG_DELAY, SHORT_DELAY, assert_command_refused, assert_write_refused, is_by_id, recover,
-    run_by_id_and_name, run_by_name, run_replacement, run_with, start_bare_guest,
+    LONG_DELAY, SHORT_DELAY, assert_command_refused, assert_gateway_usable, assert_write_refused,
+    is_by_id, recover, run_by_id_and_name, run_by_name, run_replacement, run_with,
+    start_bare_guest,
 };
 
 #[test]
@@ -173,6 +174,27 @@ fn gives_only_errors_to_unknown_guest_after_unforced_revert_or_deletion() {
             assert_write_refused(&guest).await;
         });
     }
+}
+
+#[test]
+fn refuses_guest_that_opened_beside_writer_after_rebuild_has_lost_its_mark() {
+    let options = FleetOptions { uses_raft: true, ..FleetOptions::new(Naming::BareName) };
+    Fleet::run(options, async |fleet| {
+        let (cluster, writer) = (fleet.cluster(), fleet.start_writer(0).await);
+        // The gateway has the nodes store its claim, and only a heartbeat would add the mark.
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, Message::is_reply::<Heartbeat>);
+        let guest = start_bare_guest(fleet, 1).await;
+        writer.write(0).await.unwrap();
+        cluster.list_controller_names().iter().for_each(|name| cluster.wipe_controller(name));
+        cluster.network().remove_rule(rule_id);
+        writer.shut_down();
+
+        fleet.rebuild_controllers().await;
+
+        sleep(LONG_DELAY).await;
+        assert_write_refused(&guest).await;
+        assert_gateway_usable(fleet, &guest).await;
+    });
 }
 
 #[test]
