@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::task::Context;
 
 use qblock_protocol::message::block::{
-    AcceptMode, Admission, BlockError, VoteError, VoteHeader, WriteReply,
+    AcceptMode, Admission, BlockError, Shortage, VoteError, VoteHeader, WriteReply,
 };
 use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, is_majority};
 use qblock_quorum::{
@@ -61,6 +61,20 @@ pub(super) struct Voter {
     pub stored_mask: BlockMask,
     pub accepted_mask: BlockMask,
     pub status: VoterStatus,
+    request_kind: RequestKind,
+}
+
+/// The purpose of a voter's latest request.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum RequestKind {
+    #[default]
+    Stage,
+    Persist,
+    Vote,
+    /// Follows a refusal for a transient shortage, and may use the space of a repair.
+    RepeatedVote,
+    /// The member may vote without the payload, and its reply does not show whether it did.
+    VoteWithOptionalPayload,
 }
 
 pub(super) enum VoterStatus {
@@ -90,8 +104,18 @@ impl Voter {
             Ok(connection) => (Some(connection), VoterStatus::Idle),
             Err(error) => (None, VoterStatus::Failed(error)),
         };
-        let (credit_use, staged_mask, stored_mask, accepted_mask) = Default::default();
-        Self { member, connection, credit_use, staged_mask, stored_mask, accepted_mask, status }
+        let (credit_use, staged_mask, stored_mask, accepted_mask, request_kind) =
+            Default::default();
+        Self {
+            member,
+            connection,
+            credit_use,
+            staged_mask,
+            stored_mask,
+            accepted_mask,
+            status,
+            request_kind,
+        }
     }
 
     fn spend_credits(&mut self, context: &ClientContext, credit_count: usize) {
@@ -122,16 +146,15 @@ impl Voter {
         matches!(self.get_fullness(context), Fullness::Low | Fullness::Exhausted)
     }
 
-    fn record_result(&mut self, result: Result<WriteReply, CallError>, request: Request) {
+    fn record_result(&mut self, result: Result<WriteReply, CallError>) {
         if let Ok(reply) = &result {
             let results = reply.results.iter().enumerate();
             let mask = results
                 .fold(0, |mask, (index, result)| mask | BlockMask::from(result.is_ok()) << index);
-            match request {
-                Request::Stage(_) => self.staged_mask = mask,
-                // The member may have voted without the payload.
-                Request::Accept(Admission::Repair, _) => self.accepted_mask |= mask,
-                Request::Accept(..) => {
+            match self.request_kind {
+                RequestKind::Stage => self.staged_mask = mask,
+                RequestKind::VoteWithOptionalPayload => self.accepted_mask |= mask,
+                RequestKind::Persist | RequestKind::Vote | RequestKind::RepeatedVote => {
                     self.stored_mask |= mask;
                     self.accepted_mask |= if reply.is_persisted_only { 0 } else { mask };
                 }
@@ -267,8 +290,15 @@ impl Round {
         self.start_calls();
     }
 
+    /// A member that is still persisting gets its next request after its reply, because only that
+    /// reply shows whether it has stored the payload.
     pub fn start_calls(&mut self) {
-        (0..self.voters.len()).for_each(|voter_index| self.start_call(voter_index));
+        for voter_index in 0..self.voters.len() {
+            let voter = &self.voters[voter_index];
+            if !(voter.is_waiting() && voter.request_kind == RequestKind::Persist) {
+                self.start_call(voter_index);
+            }
+        }
     }
 
     /// Asks the members again that have failed or refused. A call in flight is never repeated.
@@ -288,6 +318,26 @@ impl Round {
         }
     }
 
+    /// Returns whether `voter` has refused a block of a majority for lack of space that it expects to get.
+    /// Its repair would take the same space later, so it need not miss the block.
+    fn can_repair_now(&self, voter: &Voter) -> bool {
+        let is_transient = |result: &Result<(), BlockError>| match result {
+            Err(BlockError::OutOfSpace {
+                shortage,
+                is_reclamation_expected,
+                is_repair_expected,
+            }) => match shortage {
+                Shortage::RowGrant { .. } => *is_reclamation_expected,
+                _ => *is_repair_expected,
+            },
+            _ => false,
+        };
+        matches!(&voter.status, VoterStatus::Replied(reply) if reply.results.iter().any(is_transient))
+            && matches!(voter.request_kind, RequestKind::Persist | RequestKind::Vote)
+            && self.stage.is_none()
+            && self.is_replicated()
+    }
+
     fn select_request(&self, voter: &Voter) -> Request {
         let is_reserved = self.is_retry
             || (voter.credit_use.is_covered && voter.credit_use.update.attached_count > 0)
@@ -297,6 +347,9 @@ impl Round {
         match self.stage {
             Some(_) if is_persisted_first => Request::Accept(admission, AcceptMode::PersistOnly),
             Some(stage) => Request::Stage(stage),
+            None if self.can_repair_now(voter) => {
+                Request::Accept(Admission::Repair, AcceptMode::Limited)
+            }
             None if is_persisted_first && voter.stored_mask != self.get_full_mask() => {
                 Request::Accept(Admission::Repair, AcceptMode::Replicated)
             }
@@ -329,25 +382,35 @@ impl Round {
         call.send_request(&mut self.votes);
         let voter = &mut self.voters[voter_index];
         voter.credit_use.update.attached_count = 0;
+        voter.request_kind = match request {
+            Request::Stage(_) => RequestKind::Stage,
+            Request::Accept(_, AcceptMode::PersistOnly) => RequestKind::Persist,
+            Request::Accept(Admission::Repair, AcceptMode::Limited) => RequestKind::RepeatedVote,
+            Request::Accept(Admission::Repair, _) => RequestKind::VoteWithOptionalPayload,
+            Request::Accept(..) => RequestKind::Vote,
+        };
         voter.status = VoterStatus::Waiting(Some(call));
     }
 
-    /// Records the calls that have ended, and returns whether there were any. While the quorum is
-    /// missing, it sends the second phase to the members that have only persisted the blocks.
+    /// Records the calls that have ended, and returns whether there were any. While the round is
+    /// incomplete, it sends the second phase to the members that have only persisted the blocks.
     pub fn record_results(&mut self) -> bool {
         let mut has_result = false;
         while let Some((member, result)) = self.votes.take_result() {
             let index = self.voters.iter().position(|voter| voter.member == member);
             let index = index.expect("only voters are asked");
-            let request = self.select_request(&self.voters[index]);
             let voter = &mut self.voters[index];
             let result = match mem::replace(&mut voter.status, VoterStatus::Waiting(None)) {
                 VoterStatus::Waiting(Some(call)) => call.handle_result(&mut self.votes, result),
                 _ => Some(result),
             };
             if let Some(result) = result {
-                voter.record_result(result, request);
+                let ends_persistence = result.is_ok() && voter.request_kind == RequestKind::Persist;
+                voter.record_result(result);
                 has_result = true;
+                if ends_persistence && self.stage.is_none() {
+                    self.start_call(index);
+                }
             }
         }
         if has_result && self.start_second_phase() {
@@ -382,14 +445,16 @@ impl Round {
         for voter_index in 0..self.voters.len() {
             if matches!(&self.voters[voter_index].status, VoterStatus::Replied(reply) if reply.is_persisted_only)
                 && self.is_replicated()
-                && self.get_quorum_mask() != self.get_full_mask()
+                && !self.is_complete()
             {
-                self.start_call(voter_index);
-                has_started = true;
+                if !mem::replace(&mut self.is_two_phase, true) {
+                    self.context.counters.borrow_mut().two_phase_stripe_count += 1;
+                }
+            } else if !self.can_repair_now(&self.voters[voter_index]) {
+                continue;
             }
-        }
-        if has_started && !mem::replace(&mut self.is_two_phase, true) {
-            self.context.counters.borrow_mut().two_phase_stripe_count += 1;
+            self.start_call(voter_index);
+            has_started = true;
         }
         has_started
     }

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use qblock_client::{Client, ErrorKind, Volume};
-use qblock_protocol::message::block::Accept;
+use qblock_protocol::message::block::{Accept, AcceptMode};
 use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::control::{AdminCommand, Setting, VolumeCommand};
 use qblock_protocol::timeouts::{MAX_RETRY_DELAY, MIN_SPACE_TIMEOUT};
 use qblock_sim::{Cluster, RuleAction};
+use qblock_store::SpaceClass;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::{
@@ -272,6 +273,51 @@ fn writes_new_blocks_without_exhausted_member_only_after_long_pause() {
 }
 
 #[test]
+fn misses_no_copy_on_nearly_full_member_that_persists_after_majority() {
+    let options = create_options(&[400, 400, 48]);
+    run_scenario(options, create_config("first"), async |cluster, client, volume| {
+        let end = fill_volume(cluster, &volume).await;
+        volume.discard(0, 2 * BLOCK).await.unwrap();
+        cluster.wait_until_healed().await;
+        write_data(&volume, 0, BLOCK, 1).await;
+        let accepts = record_requests::<Accept>(cluster);
+
+        let rule = cluster.network().add_rule(RuleAction::Hold, |it| it.is_from("node-2"));
+        write_data(&volume, BLOCK, BLOCK, 2).await;
+        cluster.network().remove_rule(rule);
+        cluster.wait_until_healed().await;
+
+        assert_eq!(accepts.borrow()[0].1.mode, AcceptMode::PersistOnly);
+        assert_eq!(client.get_counters().missed_block_count, 0);
+        assert_eq!(u64::from(count_required_slots(cluster)), 3 * end / BLOCK);
+    });
+}
+
+#[test]
+fn misses_no_copy_on_member_whose_last_slots_are_credits_of_another_client() {
+    let options = create_options(&[1000, 1000, 400]);
+    run_scenario(options, create_config("first"), async |cluster, client, volume| {
+        write_data(&volume, 0, 20 * STRIPE, 1).await;
+        cluster.wait_until_healed().await;
+        create_volume(cluster, "other", false).await;
+        let other_volume = open_as(cluster, "second", "other").await;
+        for index in 0..2 {
+            write_data(&other_volume, index * BLOCK, BLOCK, index).await;
+        }
+        let rule = cluster.network().add_rule(RuleAction::Hold, |it| it.is_from("second"));
+        let node = cluster.get_node("node-2").unwrap();
+        let block_count = u64::from(node.store().count_available_slots(SpaceClass::NewBlock)) + 4;
+
+        write_data(&volume, 20 * STRIPE, block_count * BLOCK, 2).await;
+        cluster.network().remove_rule(rule);
+        cluster.wait_until_healed().await;
+
+        assert_eq!(client.get_counters().missed_block_count, 0);
+        assert_eq!(u64::from(count_required_slots(cluster)), 3 * (20 * 16 + 2 + block_count));
+    });
+}
+
+#[test]
 fn gives_freed_space_to_waiting_write_before_later_writes_of_another_client() {
     run_on_full_cluster(async |cluster, client, volume, end| {
         // The cluster has free space, but relocation makes no progress, so the members keep writes
@@ -354,7 +400,7 @@ fn reports_constant_usable_space_while_writes_fill_nodes() {
 #[test]
 #[should_panic(expected = "the stopped member has no slots for")]
 fn refuses_new_blocks_while_full_member_without_replacement_is_down() {
-    let options = create_options(&[400, 400, 100]);
+    let options = create_options(&[1000, 1000, 400]);
     run_scenario(options, create_config("first"), async |cluster, _, volume| {
         let end = fill_volume(cluster, &volume).await;
         cluster.kill_process("node-2");
