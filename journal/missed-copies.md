@@ -25,8 +25,20 @@ of the log's share. The last fix also ended the superseded writes, 23 to 176 per
   its whole backlog as pending versions. An existing test found it.
 - Waiting before the repair made a node list the same buckets of both partners. It now lists a group once per round.
 
+## Misses while a cluster fills
+
+With certificates, `bench pressure --quota 1GiB` reported 89 to 160 misses per run, and 965defd none. We guessed that a certificate cancelled the third call.
+A log line for each miss showed that all arose in the last half second of the fill, when the unspent credits of 40 connections held a node's last slots or granted rows.
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| The third member refused the `Stage`, so all three were asked to persist. When two had, its call was replaced by a vote with an optional payload, whose reply does not show whether it was stored | 97 counted misses, and no node had accepted a record without payload | The call is not replaced. The vote follows its reply |
+| Two members had credits, and the third refused the accept because credits relied on its partner's grant of rows | 16 real misses in one of three runs with nodes of 512 MiB | When a majority has the payload, that member is asked once more, in the space of a repair |
+
+A member whose remaining slots are all retained for write-back (R15) refuses that second request too. In the simulator that needed a node within 10% of its capacity.
+
 ## What remains
 
 - A third copy that is still queued when its group's epoch changes is refused (R6), and repaired. That needs a relocation under load.
-- A member that is full refuses new blocks, as designed. The fill of `bench pressure` with nodes of 1 GiB reaches that.
+- A member that is full refuses new blocks, as designed.
 - A process that gets no CPU time for a second counts as silent, and is skipped.

@@ -24,9 +24,10 @@ use tokio::time::{Instant, timeout};
 use crate::{CertificateError, Cluster, is_covered};
 
 /// After its second vote, a decision waits for the third as long as it has taken so far, within these
-/// bounds. It then stores the voters' positions, and takes whichever completes first.
+/// bounds. It then stores the voters' positions, and takes whichever completes first. Their syncs
+/// would add to a short queue of the disks; see `journal/third-vote.md`.
 const THIRD_VOTE_DELAY: (Duration, Duration) =
-    (Duration::from_millis(2), Duration::from_millis(25));
+    (Duration::from_millis(6), Duration::from_millis(25));
 
 /// What a certificate needs to know about one vote.
 #[derive(Clone, Copy, Debug)]
@@ -193,8 +194,15 @@ impl Cluster {
         }
         let hedge_delay = self.get_hedge_delay();
         let mut node_ids = voter.witness_ids.to_vec();
-        node_ids.sort_by_key(|&node_id| {
-            self.is_node_suspected(node_id) || self.get_holder_silence(node_id) > hedge_delay
+        node_ids.sort_by_cached_key(|&node_id| {
+            let status = self.get_flow_status(node_id);
+            let silence = status.and_then(|it| it.silence_start_time).map(|time| time.elapsed());
+            (
+                self.is_node_suspected(node_id) || self.get_holder_silence(node_id) > hedge_delay,
+                // The third member, whose late vote is the reason for this request, can be a witness.
+                silence > Some(THIRD_VOTE_DELAY.0),
+                !self.has_queued_positions(node_id),
+            )
         });
         let mut missing_count = guard!("R20.witness-majority", node_ids.len() / 2 + 1, else 1);
         let mut remaining_ids = node_ids.into_iter();

@@ -1,6 +1,6 @@
 //! Batches the positions that one thread asks each node to store (R20).
 //!
-//! Each node has one `StorePositions` in flight. The next one carries the latest position of each
+//! Each node has two `StorePositions` in flight. The next one carries the latest position of each
 //! voter, so the number of messages and syncs does not grow with the number of writes.
 
 use std::collections::BTreeMap;
@@ -17,6 +17,9 @@ use tokio::time::Instant;
 
 use crate::{CertificateError, Cluster};
 
+/// A position that waits for an earlier batch takes up to two syncs instead of one.
+const MAX_RUNNING_BATCHES: usize = 2;
+
 type ResultSender = oneshot::Sender<Result<(), CertificateError>>;
 
 /// Has an entry for each node that a task is serving.
@@ -29,6 +32,8 @@ pub(crate) struct PositionQueue {
     senders: Vec<Vec<ResultSender>>,
     /// The node's latest reply, or the first request if it has sent none since.
     progress_time: Instant,
+    /// The tasks that send its batches, each one at a time.
+    task_count: usize,
 }
 
 impl PositionQueue {
@@ -63,10 +68,13 @@ impl Cluster {
         let (sender, receiver) = oneshot::channel();
         let mut queues = self.position_queues.borrow_mut();
         let queue = queues.entry(holder_id).or_insert_with(|| {
-            spawn_local(serve_queue(Rc::downgrade(self), holder_id));
             let (positions, senders) = Default::default();
-            PositionQueue { positions, senders, progress_time: Instant::now() }
+            PositionQueue { positions, senders, progress_time: Instant::now(), task_count: 0 }
         });
+        if queue.positions.is_empty() && queue.task_count < MAX_RUNNING_BATCHES {
+            queue.task_count += 1;
+            spawn_local(serve_queue(Rc::downgrade(self), holder_id));
+        }
         queue.add_position(witness, sender);
         async move {
             match receiver.await {
@@ -83,13 +91,22 @@ impl Cluster {
         queues.get(&holder_id).map_or(Duration::ZERO, |queue| queue.progress_time.elapsed())
     }
 
-    /// Returns `None` and removes the queue if it is empty.
+    /// Returns whether a further position for `holder_id` would need no message of its own.
+    pub(crate) fn has_queued_positions(&self, holder_id: NodeId) -> bool {
+        let queues = self.position_queues.borrow();
+        queues.get(&holder_id).is_some_and(|queue| !queue.positions.is_empty())
+    }
+
+    /// Returns `None` if the queue is empty. The last task removes it.
     async fn send_position_batch(self: &Rc<Self>, holder_id: NodeId) -> Option<()> {
         let (positions, senders) = {
             let queues = &mut *self.position_queues.borrow_mut();
             let queue = queues.get_mut(&holder_id)?;
             if queue.positions.is_empty() {
-                queues.remove(&holder_id);
+                queue.task_count -= 1;
+                if queue.task_count == 0 {
+                    queues.remove(&holder_id);
+                }
                 return None;
             }
             (mem::take(&mut queue.positions), mem::take(&mut queue.senders))
