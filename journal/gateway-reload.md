@@ -43,11 +43,15 @@ One run each; the figure in parentheses is the same run without reloads.
 | --- | --- | --- | --- |
 | First version | 468 ms (24); 272 ms (11) | 516 ms (117); 434 ms (32) | 781 ms (345) |
 | Without AWS-LC's jitter entropy | 99 ms (22) | 166 ms (36) | 632 ms (470); 99 to 168 ms in each of 6 reloads at a load of 35 |
+| The same at real-time priority, at a load near 100 | 51 ms (20) | 88 ms (57) | 365 ms (63); 80 to 130 ms in each of 6 reloads of another run |
 
 The guesses were the address space's teardown, the decoding of the state and the renewals. A profile instead showed `jent_*` functions: AWS-LC collects CPU jitter before its first random byte,
 and every worker's first handshake waits for that. Its documented opt-out seeds from the kernel and the CPU's generator.
 
 With 200 volumes, the renewals were sent 50 to 65 ms after the signal, and all were granted 36 to 50 ms later, so a batched method was not built. With 1 GiB read into the cache before each reload, 10 volumes waited 176 ms (48).
+
+The target is missed with a large state. One volume waited 208 ms with 65,536 groups, and 562 ms with 3,000 volumes of 42 snapshots as well. During the pause each worker encodes its whole
+state, and its successor decodes that and then the signed proofs of the same entries. This was not profiled. Untried: saving the state before the pause, and restoring the proofs after the first requests.
 
 ## Growing a volume
 
