@@ -10,6 +10,7 @@ mod descriptors;
 mod directory;
 mod interface;
 mod location;
+mod mapped_record;
 #[cfg(feature = "memory")]
 mod memory;
 mod operation;
@@ -25,6 +26,7 @@ pub use allocator::CachingAllocator;
 pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer, release_unused_memory};
 pub use directory::{Backend, create_private_directory, open_disk};
 pub use interface::{Disk, Durability, File, IoFuture, MAX_DURABLE_WRITES, is_medium_error};
+pub use mapped_record::MappedRecord;
 #[cfg(feature = "memory")]
 pub use memory::{DiskSnapshot, MemoryDisk};
 #[cfg(feature = "mimalloc")]

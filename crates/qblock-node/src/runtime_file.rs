@@ -5,12 +5,13 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use qblock_disk::MappedRecord;
+
 use crate::position_files::{MAX_RECORD_BYTES, RuntimeFile};
 
-/// Each write has the same length and lies within one page, so the end of the process cannot tear it.
 #[derive(Debug)]
 pub struct TmpfsRuntimeFile {
-    file: File,
+    record: MappedRecord<MAX_RECORD_BYTES>,
     initial_record: Vec<u8>,
 }
 
@@ -22,8 +23,8 @@ impl TmpfsRuntimeFile {
             options.read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         let mut record = [0; MAX_RECORD_BYTES];
         let length_bytes = file.read_at(&mut record, 0)?;
-        file.write_all_at(&record, 0)?;
-        Ok(Self { file, initial_record: record[..length_bytes].into() })
+        let initial_record = record[..length_bytes].into();
+        Ok(Self { record: MappedRecord::new(file, &record)?, initial_record })
     }
 }
 
@@ -36,6 +37,6 @@ impl RuntimeFile for TmpfsRuntimeFile {
         let mut bytes = [0; MAX_RECORD_BYTES];
         bytes[..record.len()].copy_from_slice(record);
         // No vote may follow an outdated record, which would confirm a rolled-back log.
-        self.file.write_all_at(&bytes, 0).expect("an overwrite on tmpfs needs no space");
+        self.record.write_record(&bytes).expect("an overwrite on tmpfs needs no space");
     }
 }
