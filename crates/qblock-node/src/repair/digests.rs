@@ -30,8 +30,11 @@ use crate::replica::Replica;
 const PARTNERS_PER_INTERVAL: usize = 8;
 const MAX_INTERVALS_PER_ROUND: usize = 4;
 
-/// Number of groups that are examined between two yields, and compared in one request.
-const GROUP_BATCH_SIZE: usize = 512;
+/// Number of groups in one request. Each request awaits a sync on both nodes.
+const MAX_REQUEST_GROUP_COUNT: usize = 512;
+/// Number of groups that a periodic round examines between two yields, and compares in one request.
+/// A group takes 1 to 2 µs of each node's thread.
+const ROUND_BATCH_SIZE: usize = 64;
 
 /// A node that lacks more versions than this has missed writes, and repairs the others at once.
 const MAX_NEWER_ENTRIES: usize = 1 << 14;
@@ -63,8 +66,17 @@ pub(crate) async fn find_different_buckets(
     partner_id: NodeId,
     headers: &[GroupHeader],
 ) -> Result<BucketDifferences, CallError> {
+    compare_batches(replica, partner_id, headers, MAX_REQUEST_GROUP_COUNT).await
+}
+
+async fn compare_batches(
+    replica: &Replica,
+    partner_id: NodeId,
+    headers: &[GroupHeader],
+    batch_size: usize,
+) -> Result<BucketDifferences, CallError> {
     let mut all = BucketDifferences { bucket_masks: Vec::new(), is_partner_reclaiming: false };
-    for headers in headers.chunks(GROUP_BATCH_SIZE) {
+    for headers in headers.chunks(batch_size) {
         let differences = compare_batch(replica, partner_id, headers).await?;
         all.bucket_masks.extend(differences.bucket_masks);
         all.is_partner_reclaiming |= differences.is_partner_reclaiming;
@@ -182,7 +194,7 @@ async fn select_due_groups(
     group_ids.dedup();
     let mut due_groups = BTreeMap::<NodeId, Vec<GroupHeader>>::new();
     for (index, group_id) in (1..).zip(group_ids) {
-        if index % GROUP_BATCH_SIZE == 0 {
+        if index % ROUND_BATCH_SIZE == 0 {
             yield_now().await;
         }
         let mut comparisons = replica.comparisons.borrow_mut();
@@ -212,8 +224,11 @@ async fn retain_different_buckets(
     uncompared: &UncomparedGroups,
 ) -> BucketMasks {
     let headers: Vec<_> = buckets.iter().map(|&(header, _)| header).collect();
+    // A node that has been absent compares all its groups, and the repair waits for that.
+    let is_urgent = replica.events.may_have_missed_writes.get();
+    let batch_size = if is_urgent { MAX_REQUEST_GROUP_COUNT } else { ROUND_BATCH_SIZE };
     if !headers.is_empty()
-        && let Ok(differences) = find_different_buckets(replica, partner_id, &headers).await
+        && let Ok(differences) = compare_batches(replica, partner_id, &headers, batch_size).await
     {
         // While one side drops a deleted volume, every bucket differs.
         let is_reclaiming = differences.is_partner_reclaiming || replica.events.is_collecting.get();
