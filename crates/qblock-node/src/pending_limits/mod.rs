@@ -6,6 +6,7 @@
 mod grantee;
 mod grantor;
 mod ledger;
+mod shared_versions;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
@@ -28,6 +29,7 @@ use self::grantor::{Action, Grantor, SlotBudget};
 #[cfg(test)]
 pub(crate) use self::ledger::HeldLimit;
 pub(crate) use self::ledger::{IssuedLimit, LimitChange, LimitLedger};
+use self::shared_versions::SharedVersionBounds;
 use crate::journal::Change;
 use crate::membership::{get_position_for, store_position};
 use crate::replica::Replica;
@@ -45,6 +47,7 @@ pub(crate) struct PendingLimits {
     replica: Rc<Replica>,
     grantee: RefCell<Grantee>,
     grantor: RefCell<Grantor>,
+    shared_versions: RefCell<SharedVersionBounds>,
     /// The members that share a group with this node, as of the latest review.
     partners: RefCell<Vec<Member>>,
     /// Slots that can be written before the budget may have changed enough for a review.
@@ -69,6 +72,7 @@ impl PendingLimits {
             replica,
             grantee: RefCell::new(grantee),
             grantor: RefCell::new(grantor),
+            shared_versions: RefCell::default(),
             partners: RefCell::default(),
             slots_until_review: Cell::new(0),
             recall_time: Cell::default(),
@@ -87,9 +91,17 @@ impl PendingLimits {
         let total_count = store.count_unreplicated_versions() + version_count;
         group.iter_participants().filter(|&partner| partner != member).all(|partner| {
             let limit = self.grantee.borrow().get_limit(partner, member, group.revision);
+            let is_within_limit = |max_count| {
+                self.shared_versions.borrow_mut().is_within_limit(
+                    [member, partner],
+                    max_count,
+                    store.get_added_unreplicated_total(),
+                    || self.count_shared_versions(&state, member, partner),
+                )
+            };
             !guard!("R15.pending-limit")
                 || total_count <= limit
-                || self.count_shared_versions(&state, member, partner) + version_count <= limit
+                || limit.checked_sub(version_count).is_some_and(is_within_limit)
                 || state.is_member_lost(partner)
         })
     }
@@ -135,6 +147,9 @@ impl PendingLimits {
     }
 
     pub fn handle_state_update(&self, update: &StateUpdate) {
+        if !update.groups.is_empty() {
+            self.shared_versions.borrow_mut().clear_bounds();
+        }
         let mut grantor = self.grantor.borrow_mut();
         for (_, group) in &update.groups {
             if group
@@ -166,7 +181,11 @@ impl PendingLimits {
             held_count: self.count_shared_versions(&cluster.state(), grantee, grantor),
         };
         // The sync of the limit also covers the commit marks that have lowered the count.
-        Some(voter.cast_vote(LogSequence::default(), report).await)
+        Some(
+            voter
+                .cast_vote(LogSequence::default(), report)
+                .await,
+        )
     }
 
     pub async fn handle_suspend(&self, request: SuspendPendingLimit) -> Option<LimitSuspension> {

@@ -77,6 +77,8 @@ pub(crate) struct Totals {
     /// See [`Entry::count_unreplicated`]. The map has only the groups with such a version.
     pub unreplicated_count: u32,
     pub unreplicated_counts: FxHashMap<GroupId, u32>,
+    /// The sum of all increases of `unreplicated_count`.
+    pub added_unreplicated_total: u64,
     groups: FxHashMap<GroupId, Box<GroupTotals>>,
     /// Counts required groups only, apart from a recount in progress.
     layers: BTreeMap<(VolumeId, LayerId), EntryCounts>,
@@ -113,6 +115,8 @@ impl Totals {
         if new.unreplicated_count != old.unreplicated_count {
             self.unreplicated_count =
                 self.unreplicated_count + new.unreplicated_count - old.unreplicated_count;
+            self.added_unreplicated_total +=
+                u64::from(new.unreplicated_count.saturating_sub(old.unreplicated_count));
             let count = self.unreplicated_counts.entry(group_id).or_default();
             *count = *count + new.unreplicated_count - old.unreplicated_count;
             if *count == 0 {

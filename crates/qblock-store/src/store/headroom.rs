@@ -16,6 +16,11 @@ impl Store {
         self.engine.state().index.totals().unreplicated_count
     }
 
+    /// Returns the sum of all increases of [`Self::count_unreplicated_versions`].
+    pub fn get_added_unreplicated_total(&self) -> u64 {
+        self.engine.state().index.totals().added_unreplicated_total
+    }
+
     /// Like [`Self::count_unreplicated_versions`], for some groups.
     pub fn sum_unreplicated_versions(&self, is_included: impl Fn(GroupId) -> bool) -> u32 {
         let state = self.engine.state();
