@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use crate::journal::Change;
 use crate::repair::apply_partner_listing;
 use crate::replica::Replica;
+use crate::voted_sequences::VoteScope;
 
 /// Journal snapshot space per floor. A floor takes about 4 bytes; the cluster state needs the rest.
 const SNAPSHOT_BYTES_PER_FLOOR: u64 = 64;
@@ -38,7 +39,8 @@ pub(crate) async fn handle_raise_floor(
         };
         result?;
     }
-    Ok(replica.voter.cast_vote(LogSequence::default(), ()).await)
+    let scope = VoteScope::Group(request.header.group_id);
+    Ok(replica.voter.cast_vote(LogSequence::default(), scope, ()).await)
 }
 
 async fn raise_floor(replica: Rc<Replica>, header: VoteHeader) -> Result<(), VoteError> {

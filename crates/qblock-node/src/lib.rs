@@ -51,6 +51,7 @@ mod space_report;
 #[cfg(test)]
 mod test_support;
 mod ticket_lock;
+mod voted_sequences;
 mod voting;
 mod wiring;
 mod witness_file;

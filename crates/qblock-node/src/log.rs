@@ -4,7 +4,7 @@
 //! journal. Every store mutation follows [`DurableLog::wait_for_space`], which logs the queue
 //! first, so no crash keeps a mutation without the state that permitted it.
 
-use std::cell::Cell;
+use std::cell::{RefCell, RefMut};
 use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use crate::journal::Journal;
 use crate::position_files::PositionFiles;
 use crate::ticket_lock::TicketLock;
+use crate::voted_sequences::{VoteScope, VotedSequences};
 
 /// Delay before a journal write that the store refused as busy is repeated.
 const JOURNAL_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -31,8 +32,7 @@ pub(crate) struct DurableLog {
     /// Held by the first of the client requests that wait for log space.
     queue: TicketLock,
     position_files: PositionFiles,
-    /// The highest sequence on which a vote has depended.
-    voted_sequence: Cell<u64>,
+    voted_sequences: RefCell<VotedSequences>,
 }
 
 impl DurableLog {
@@ -48,7 +48,7 @@ impl DurableLog {
             journal,
             queue: TicketLock::default(),
             position_files,
-            voted_sequence: Cell::new(0),
+            voted_sequences: RefCell::default(),
         }
     }
 
@@ -56,9 +56,10 @@ impl DurableLog {
         &self.position_files
     }
 
-    /// Must precede each vote. The holders and the witness file soon cover `sequence`.
-    pub fn record_vote(&self, sequence: u64) {
-        self.voted_sequence.update(|voted| voted.max(sequence));
+    /// Must precede each vote. The witnesses, the witness file and the partners of `scope` soon cover
+    /// `sequence`.
+    pub fn record_vote(&self, sequence: u64, scope: VoteScope) {
+        self.voted_sequences().record_vote(sequence, scope, &self.cluster.state());
         self.update_runtime_file();
     }
 
@@ -68,13 +69,14 @@ impl DurableLog {
         }
     }
 
-    pub fn get_voted_sequence(&self) -> u64 {
-        self.voted_sequence.get()
+    pub fn voted_sequences(&self) -> RefMut<'_, VotedSequences> {
+        self.voted_sequences.borrow_mut()
     }
 
     /// Waits until the witness file covers every vote so far.
     pub async fn flush_witness_file(&self) {
-        let sequence = guard!("R9.background-file-sync", self.get_voted_sequence(), else 0);
+        let sequence = self.voted_sequences().get_latest_sequence();
+        let sequence = guard!("R9.background-file-sync", sequence, else 0);
         self.position_files.flush_witness_file(sequence).await;
     }
 

@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 
 use crate::identity::Identity;
 use crate::log::DurableLog;
+use crate::voted_sequences::VoteScope;
 
 pub(crate) struct Voter {
     group_count: u32,
@@ -148,10 +149,10 @@ impl Voter {
     }
 
     /// Returns `value` as a vote once `sequence` and the epochs that were checked are durable.
-    pub async fn cast_vote<T>(&self, sequence: LogSequence, value: T) -> Vote<T> {
+    pub async fn cast_vote<T>(&self, sequence: LogSequence, scope: VoteScope, value: T) -> Vote<T> {
         let sequence = self.log.include_metadata(sequence).await;
         self.log.wait_for_sequence(sequence).await;
-        self.log.record_vote(sequence.get());
+        self.log.record_vote(sequence.get(), scope);
         let position = self.identity.get_position();
         assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
         Vote { position, witness_ids: self.get_witness_ids(), value }

@@ -21,6 +21,7 @@ use super::outcome::publish_outcomes;
 use crate::membership::{Decision, MetadataChange};
 use crate::repair::cast_member_vote;
 use crate::replica::Replica;
+use crate::voted_sequences::VoteScope;
 
 type Proposal = (ChangeId, Option<ChangeOutcome>);
 
@@ -67,7 +68,11 @@ pub(super) async fn handle_vote_on_changes(
         proposals.iter().map(|&proposal| cast_vote(replica, ballot, proposal)).collect();
     let group_ids = proposals.iter().map(|&((group_id, _), _)| group_id);
     let update = replica.cluster.state().select_entries(group_ids, []);
-    Some(ChangeVotes { vote: cast_member_vote(replica).await?, registers, update })
+    Some(ChangeVotes {
+        vote: cast_member_vote(replica, VoteScope::AllPartners).await?,
+        registers,
+        update,
+    })
 }
 
 fn cast_vote(

@@ -8,6 +8,7 @@ use qblock_protocol::message::position::{
 use qblock_protocol::message::session::Witness;
 
 use crate::replica::Replica;
+use crate::voted_sequences::VoteScope;
 
 pub(super) fn is_same_boot(first: Witness, second: Witness) -> bool {
     let get_boot = |Witness { member, position }| (member, position.boot_count, position.boot_id);
@@ -51,7 +52,7 @@ pub(super) async fn handle_store_positions(
         || positions.iter().zip(&results).filter_map(|(it, &is_stored)| is_stored.then_some(it));
     let own_sequence = stored().filter(|it| is_own(it)).map(|it| it.position.sequence).max();
     // A read does not wait for silent witnesses, so the background reports complete its certificate.
-    replica.log.record_vote(own_sequence.unwrap_or(0));
+    replica.log.record_vote(own_sequence.unwrap_or(0), VoteScope::Witnesses);
     let sync_file = async {
         let sequence = own_sequence.filter(|_| guard!("R9.voter-syncs-witness-file"));
         replica.log.position_files().sync_witness_file(sequence.unwrap_or(0)).await

@@ -45,16 +45,19 @@ pub(crate) async fn run_position_reports(
     let mut next_report_time = Instant::now();
     loop {
         update_confirmation(replica);
-        let mut min_sequence = 0;
-        if Instant::now() >= next_report_time {
+        let is_report_due = Instant::now() >= next_report_time;
+        if is_report_due {
             next_report_time = Instant::now() + replica.scheduler.align_delay(heartbeat_interval);
-            min_sequence =
-                guard!("R9.background-reports", replica.log.get_voted_sequence(), else 0);
         }
         let mut is_comparison_pending = !replica.identity.is_confirmed();
         for holder in list_holders(replica) {
             let stored_sequence = get_stored_sequence(replica, holder);
             is_comparison_pending |= stored_sequence.is_none();
+            let min_sequence = if is_report_due && guard!("R9.background-reports") {
+                get_required_sequence(replica, holder.node_id)
+            } else {
+                0
+            };
             if stored_sequence < Some(min_sequence) && called_ids.insert(holder.node_id) {
                 calls.push(async move {
                     report_position(replica, holder.node_id).await;
@@ -92,6 +95,16 @@ fn list_holders(replica: &Replica) -> BTreeSet<Member> {
     holders.extend(witness_ids.iter().filter_map(|&id| Some(state.get_node(id)?.to_member())));
     holders.retain(|&holder| !state.is_member_lost(holder));
     holders
+}
+
+/// Returns the sequence of the latest vote of which `holder_id` must know.
+fn get_required_sequence(replica: &Replica, holder_id: NodeId) -> u64 {
+    let sequences = replica.log.voted_sequences();
+    if replica.voter.get_witness_ids().contains(&holder_id) {
+        sequences.get_latest_sequence()
+    } else {
+        sequences.get_partner_sequence(holder_id)
+    }
 }
 
 /// Returns `None` if `holder` has yet to compare this boot, or to become a witness that counts.

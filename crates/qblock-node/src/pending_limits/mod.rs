@@ -33,6 +33,7 @@ use self::shared_versions::SharedVersionBounds;
 use crate::journal::Change;
 use crate::membership::{get_position_for, store_position};
 use crate::replica::Replica;
+use crate::voted_sequences::VoteScope;
 
 /// The limits borrow at most this fraction of the free slots. So that they allocate little of an
 /// empty disk, they borrow no more than the same fraction of the used slots, or else the minimum.
@@ -183,7 +184,7 @@ impl PendingLimits {
         // The sync of the limit also covers the commit marks that have lowered the count.
         Some(
             voter
-                .cast_vote(LogSequence::default(), report)
+                .cast_vote(LogSequence::default(), VoteScope::Partner(grantor.node_id), report)
                 .await,
         )
     }

@@ -16,6 +16,7 @@ use crate::entries::{
     LISTING_PAGE_SIZE, MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT, is_floor_ballot,
 };
 use crate::replica::Replica;
+use crate::voted_sequences::VoteScope;
 
 /// A listing of a partner's entries, which the partner serves only as a voter of `group`.
 pub(crate) struct EntryPager<'a> {
@@ -126,7 +127,7 @@ pub(crate) async fn recover_marks(replica: &Replica, records: &PendingRecords) -
     if ballots.is_empty() {
         return None;
     }
-    let vote = cast_member_vote(replica).await?;
+    let vote = cast_member_vote(replica, VoteScope::Witnesses).await?;
     let voters = [VoterPosition::from_vote(vote.value, &vote), records.partner];
     if guard!("R20.recovered-mark") {
         replica.cluster.certify_votes(&voters, WitnessPolicy::Required).await.ok()?;

@@ -12,6 +12,7 @@ use qblock_store::Scope;
 
 use crate::entries::LISTING_PAGE_SIZE;
 use crate::replica::Replica;
+use crate::voted_sequences::VoteScope;
 
 pub(super) async fn handle_compare_digests(
     replica: &Replica,
@@ -108,15 +109,15 @@ pub(super) async fn handle_read_entries(replica: &Replica, request: ReadEntries)
         }
     }
     let update = create_update(replica, request.known_revision, refused_ids);
-    let vote = cast_member_vote(replica).await;
+    let vote = cast_member_vote(replica, VoteScope::Witnesses).await;
     EntryReply { update, entries, vote }
 }
 
 /// Waits until all present state is durable, and returns the position that a certificate for it must
 /// store (R20). Returns `None` if the node has no incarnation, or has lost it meanwhile.
-pub(crate) async fn cast_member_vote(replica: &Replica) -> Option<Vote<Member>> {
+pub(crate) async fn cast_member_vote(replica: &Replica, scope: VoteScope) -> Option<Vote<Member>> {
     let member = replica.identity.get_member();
-    let vote = replica.voter.cast_vote(replica.store.get_latest_sequence(), member?).await;
+    let vote = replica.voter.cast_vote(replica.store.get_latest_sequence(), scope, member?).await;
     (replica.identity.get_member() == member).then_some(vote)
 }
 

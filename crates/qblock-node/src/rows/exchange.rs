@@ -22,6 +22,7 @@ use crate::membership::{get_position_for, store_position};
 use crate::partners::count_shared_groups;
 use crate::replica::Replica;
 use crate::route::bind_handler;
+use crate::voted_sequences::VoteScope;
 
 /// Two grants or requests to one partner are at least this fraction of `retry_delay` apart.
 const MESSAGE_INTERVAL_DIVISOR: u32 = 100;
@@ -78,7 +79,8 @@ impl Rows {
         }
         store_position(replica, Witness { member: grantor, position });
         let grant = self.update_grantee(|grantee| grantee.handle_grant(sequence, grant));
-        Some(replica.voter.cast_vote(LogSequence::default(), grant).await)
+        let scope = VoteScope::Partner(grantor.node_id);
+        Some(replica.voter.cast_vote(LogSequence::default(), scope, grant).await)
     }
 
     async fn handle_request_rows(&self, request: RequestRows) -> bool {

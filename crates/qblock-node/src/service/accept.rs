@@ -71,6 +71,7 @@ pub(super) async fn handle_prepare(
         Ok(acceptor.entries.get_block_state(key))
     });
     Ok(PendingVote::new(
+        header.group_id,
         guard!(
             "R3.promise-awaits-sync",
             acceptor.store.get_block_sequence(key),
@@ -174,6 +175,7 @@ pub(super) async fn handle_accept(session: &Session, request: Accept) -> Pending
         freed_slot_total: 0,
     };
     Ok(PendingVote::new(
+        header.group_id,
         guard!("R1.accept-awaits-sync", sequence, else Default::default()),
         reply,
         Some(arrival_time),

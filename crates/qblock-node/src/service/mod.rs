@@ -42,6 +42,7 @@ use self::vote_queue::bind_vote_handler;
 use crate::repair::cast_member_vote;
 use crate::replica::Replica;
 use crate::route::bind_handler;
+use crate::voted_sequences::VoteScope;
 
 pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Router<Session> {
     let announcements = Rc::new(Announcements::new(replica));
@@ -61,7 +62,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         })
         .route(async |session: Rc<Session>, StoreFence(request)| {
             state::handle_push_state(&session.acceptor, session.connection.peer(), request).await;
-            cast_member_vote(&session.acceptor).await
+            cast_member_vote(&session.acceptor, VoteScope::AllPartners).await
         })
         .route(bind_handler(replica, witnesses::handle_store_on_witnesses))
         .route(bind_handler(replica, state::handle_push_signed_state))

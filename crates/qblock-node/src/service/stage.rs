@@ -29,6 +29,7 @@ use super::validation::validate_proposals;
 use crate::entries::MUTATIONS_PER_COMMIT;
 use crate::member_health::{MemberHealth, get_member_health};
 use crate::partners::list_group_partners;
+use crate::voted_sequences::VoteScope;
 
 /// A discard with at most this many new keys on a node never defers to another one.
 const MAX_UNORDERED_KEYS: u32 = 2 * BLOCKS_PER_STRIPE as u32;
@@ -88,7 +89,8 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     let drops = acceptor.store.get_counters().drops;
     let freed_slot_total = drops.superseded + drops.unreachable_layer;
     let reply = WriteReply { credits, results, is_persisted_only: false, freed_slot_total };
-    Ok(acceptor.voter.cast_vote(LogSequence::default(), reply).await)
+    let scope = VoteScope::Group(header.group_id);
+    Ok(acceptor.voter.cast_vote(LogSequence::default(), scope, reply).await)
 }
 
 fn needs_slot(acceptor: &Acceptor, proposal: &Proposal) -> bool {

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use qblock_protocol::message::block::{Vote, VoteError, VoteResult};
 use qblock_protocol::message::position::WitnessIds;
 use qblock_protocol::message::session::LogPosition;
-use qblock_protocol::{Method, guard};
+use qblock_protocol::{GroupId, Method, guard};
 use qblock_rpc::Responder;
 use qblock_store::LogSequence;
 use tokio::sync::Notify;
@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::Session;
 use crate::replica::Replica;
+use crate::voted_sequences::VoteScope;
 
 /// A handler's result, which nobody may learn before `sequence` is durable.
 pub(super) struct PendingVote<T> {
@@ -25,19 +26,24 @@ pub(super) struct PendingVote<T> {
     value: T,
     /// Set if the request's latency is one to which background transfers yield.
     arrival_time: Option<Instant>,
-    /// Set if the handler has changed nothing, so that the node has no new position to report.
-    is_query: bool,
+    /// `None` if the handler has changed nothing, so that the node has no new position to report.
+    changed_group_id: Option<GroupId>,
 }
 
 pub(super) type PendingResult<T> = Result<PendingVote<T>, VoteError>;
 
 impl<T> PendingVote<T> {
-    pub fn new(sequence: LogSequence, value: T, arrival_time: Option<Instant>) -> Self {
-        Self { sequence, value, arrival_time, is_query: false }
+    pub fn new(
+        group_id: GroupId,
+        sequence: LogSequence,
+        value: T,
+        arrival_time: Option<Instant>,
+    ) -> Self {
+        Self { sequence, value, arrival_time, changed_group_id: Some(group_id) }
     }
 
     pub fn from_query(sequence: LogSequence, value: T, arrival_time: Option<Instant>) -> Self {
-        Self { sequence, value, arrival_time, is_query: true }
+        Self { sequence, value, arrival_time, changed_group_id: None }
     }
 }
 
@@ -98,7 +104,7 @@ impl VoteQueue {
         M: Method<Reply = VoteResult<T>>,
         T: 'static,
     {
-        let PendingVote { sequence, value, arrival_time, is_query } = vote;
+        let PendingVote { sequence, value, arrival_time, changed_group_id } = vote;
         let sequence = self.replica.log.include_metadata(sequence).await;
         let send_vote = move |position, witness_ids| {
             responder.send_reply(&Ok(Vote { position, witness_ids, value }))
@@ -107,7 +113,7 @@ impl VoteQueue {
             sequence,
             value: Box::new(send_vote),
             arrival_time,
-            is_query,
+            changed_group_id,
         };
         let position = self.replica.identity.get_position();
         if sequence.get() <= position.sequence {
@@ -141,11 +147,14 @@ impl VoteQueue {
     }
 
     fn send_vote(&self, vote: PendingVote<SendVote>, position: LogPosition) {
-        let PendingVote { sequence, value: send_vote, arrival_time, is_query } = vote;
+        let PendingVote { sequence, value: send_vote, arrival_time, changed_group_id } = vote;
         assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
         // Nothing is reported after a failure of the store, which stops the node.
         if self.replica.store.get_failure().is_none() {
-            self.replica.log.record_vote(if is_query { 0 } else { sequence.get() });
+            match changed_group_id {
+                Some(id) => self.replica.log.record_vote(sequence.get(), VoteScope::Group(id)),
+                None => self.replica.log.record_vote(0, VoteScope::Witnesses),
+            }
             send_vote(position, self.replica.voter.get_witness_ids());
         }
         if let Some(time) = arrival_time {
@@ -166,7 +175,7 @@ mod tests {
         let are_first =
             [(5, 'a'), (9, 'b'), (5, 'c'), (2, 'd'), (6, 'e')].map(|(sequence, name)| {
                 let sequence = postcard::from_bytes(&[sequence]).unwrap();
-                queue.insert_vote(PendingVote::new(sequence, name, None))
+                queue.insert_vote(PendingVote::from_query(sequence, name, None))
             });
 
         let released = [1, 5, 8, 9].map(|sequence| {

@@ -1,6 +1,7 @@
 //! What a restarted, rebooted or restored node needs before it votes (R9).
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::slice;
 use std::time::Duration;
@@ -599,6 +600,66 @@ fn detects_restore_over_write_with_three_votes_from_background_report() {
         [&members.subject, &witness].iter().for_each(|name| cluster.start_process(name));
 
         wait_for_detection(&cluster, &members.subject).await;
+    });
+}
+
+#[test]
+fn detects_two_restores_over_write_with_three_votes_from_third_member_alone() {
+    for third_index in 0..3 {
+        Cluster::run(create_options(9), async |cluster| {
+            write_first_value(&cluster).await;
+            let mut names = cluster.list_member_names(GROUP_ID);
+            names.rotate_left(third_index);
+            let [third, restored_names @ ..] = &names;
+            let images = restored_names.each_ref().map(|name| cluster.take_machine_image(name));
+            write_block(&cluster, 0).await;
+            sleep(REPORT_PERIOD).await;
+            cut_all_power(&cluster);
+
+            cluster.start_process(third);
+            for (name, image) in restored_names.iter().zip(&images) {
+                cluster.restore_machine(name, image);
+                cluster.start_process(name);
+            }
+
+            for name in restored_names {
+                wait_for_detection(&cluster, name).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn reports_write_only_to_witnesses_and_members_of_its_group() {
+    Cluster::run(ClusterOptions { group_count: 256, ..create_options(12) }, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_block(&cluster, 0).await;
+        sleep(OBSERVATION_PERIOD * 2).await;
+        let [voters, reports] = [(); 2].map(|()| Rc::new(RefCell::new(BTreeSet::new())));
+        let observed = (voters.clone(), reports.clone());
+        cluster.network().add_observer(move |message| {
+            let link = (message.sender.to_string(), message.receiver.to_string());
+            if message.is_request::<Accept>() {
+                observed.0.borrow_mut().insert(link);
+            } else if message.is_request::<ReportPosition>() {
+                observed.1.borrow_mut().insert(link);
+            }
+        });
+
+        write_block(&cluster, 0).await;
+        sleep(REPORT_PERIOD).await;
+
+        let members = Vec::from_iter(voters.take().into_iter().map(|(_, receiver)| receiver));
+        let mut reports = reports.take();
+        assert_eq!(members.len(), 3);
+        for member in &members {
+            for witness in list_witnesses(&cluster, member) {
+                assert!(reports.remove(&(member.clone(), witness)), "member={member}");
+            }
+        }
+        let is_between_members =
+            |(sender, receiver): &(_, _)| members.contains(sender) && members.contains(receiver);
+        assert!(reports.iter().all(is_between_members), "reports={reports:?}");
     });
 }
 
