@@ -114,6 +114,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [write-path](write-path.md): The node's write path and its roofline.
 - [write-latency](write-latency.md): Where a write's time goes, and huge pages.
 - [disk-tail](disk-tail.md): The disk's share of the p99, and scheduling changes that did not help.
+- [disk-bytes-and-passes](disk-bytes-and-passes.md): A `stat` that cost each frame a pass, cheaper proofs, further layouts, and nodes of 2 GiB.
 - [cpu-and-wake-ups](cpu-and-wake-ups.md): The first CPU profiles, wake-ups and the read path.
 - [copies-and-polling](copies-and-polling.md): Memory copies, page faults and busy polling.
 - [request-path](request-path.md): The CPU floor of a request, and running it to completion.

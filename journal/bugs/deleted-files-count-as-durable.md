@@ -21,4 +21,4 @@ with those of its descriptor. If they differ it exits, and its next start rejoin
 
 ## Cost
 
-One `stat` per file and log frame. A node also exits if its directory is renamed while it runs.
+One lookup per file and log frame, which [must not request timestamps](../disk-bytes-and-passes.md). A node also exits if its directory is renamed while it runs.

@@ -1,0 +1,99 @@
+# The disk's bytes and passes
+
+Problem: 2c3d2353 made 9.2 disk requests per write and wrote 4.1 bytes per byte; the targets are 6 and 3.9. Its p99 at 180 MB/s was 7.7 ms,
+against 4.4 for 965defd. The device is [one server that completes its requests in batches](disk-tail.md#what-the-device-does), so we looked for passes and bytes to remove.
+
+Figures are from idle 32-vCPU guests with nodes of 1 GiB, unless the text says otherwise. Latencies are in ms, for writes of at most 64 KiB.
+Variants in one table alternated in one cluster. Hosts differ, so compare only within a table.
+
+## A `stat` made every frame write the inode
+
+[The check for deleted files](bugs/deleted-files-count-as-durable.md) called `stat` on a pool thread for each frame. From Linux 6.13 on, a request for a file's timestamps
+makes the next write update them at once, instead of once per tick. ext4 without a journal then writes the inode in that write's sync, which is a third pass through the device.
+A durable write of 4 KiB took 270, 247 and 191 µs after a `stat`, and 165, 121 and 112 without one (medians, on a busy machine).
+
+The check now asks only for the inode number. It runs on the node's thread with `RESOLVE_CACHED`, which never waits for I/O, and uses the pool only if that gives no confirmation (8eb0b1c3).
+It still runs for each frame, because a node must exit before its next vote. That takes 2 to 4% of a node's CPU time.
+
+At 238 MB/s, medians of five samples of 1 s. Every row but the first has the new check.
+
+| Variant | p50 | p99 (range) | Requests per write | Bytes per byte |
+| --- | --- | --- | --- | --- |
+| `stat` on the pool | 2.54 | 8.8 (8.7 to 13) | 7.6 | 4.14 |
+| **New check** | 1.96 | 7.5 (6.0 to 8) | 7.6 | 4.14 |
+| Each single block is copied into its frame; none is | 1.93; 1.89 | 7.7; 7.6 | 7.7; 7.6 | 4.18; 4.08 |
+| One frame in flight; overlap after 1 ms | 2.02; 2.02 | 8.3; 8.0 | 7.2; 7.4 | 4.13; 4.12 |
+| One batch of blocks in flight, not three | 1.94 | 6.9 (5.9 to 10) | 7.8 | 4.14 |
+| Blocks share an `fdatasync` instead of using `RWF_DSYNC` | 1.95 | 8.8 | 7.7 | 4.16 |
+| Write-back starts with 6 writes, not 2 | 2.06 | 7.6 | 7.5 | 4.14 |
+
+Only the check is outside the noise. Wrong guess: it must also lower the requests. Faster frames are smaller and more numerous, which cancels the saved inode writes.
+
+## Built, but not merged
+
+| Patch in `experiments/` | Idea | State |
+| --- | --- | --- |
+| `deferred-block-write.patch` | A copied block goes to its slot after its frame, and proofs and truncation wait for that write. A 64 KiB write at depth 1 then waits for half the bytes and one sync | p50 2.43 against 2.78 on a busy machine with four writers. An earlier version passed the store's random crash tests. It failed four directed ones, which expect the block in its slot at the acknowledgement |
+| `earlier-write-back.patch` | A borrowed log keeps an eighth of its length free, not a quarter of the fixed area. By calculation, today's margin lasts about 30 ms, so write-back hurries just when the disk is busy | Not measured |
+| `fewer-block-copies.patch` | While a frame is in flight, only a request of one block has it copied. Parts of large writes and cached copies are written once | Not measured. The table above bounds the gain at 0.06 bytes per byte without pacing |
+
+A first version of the last patch gave small aligned writes a budget of copies beside other blocks' writes. Copying every single block gains no p99, so we dropped it.
+
+## A cheaper proof
+
+A record may reach the disk before its block only if recovery can then tell a torn block from a damaged one ([R17](torn-or-damaged.md)).
+The skeleton bounds the gain: see its first three rows below. **We found no such proof**, so a block is still durable before its frame, or copied into it.
+
+| Idea | Why it fails |
+| --- | --- |
+| A page that matches the slot's former checksums proves a tear | A write tears by sectors. If only one sector is old, no page matches, and an ordinary power loss counts as damage. On two members, with the third down, that makes an acknowledged predecessor unreadable |
+| Discard the frame, and let the witnesses' positions show whether a decision used it | Damage then gets the guarantee of a restored machine, which has [exceptions](../docs/guarantees.md#restored-machines), and three hosts have no witnesses |
+| Write the block without a sync, and let the next frame's flush cover it | `RWF_DSYNC` promises only its own data. And if the record is in that frame, a power loss during the flush can keep the record without the block |
+| Log a whole block as a patch of 16 pages | A patch needs its base's slot. A late commit of an earlier version discards it, which is safe only because a patch's writer knows that no version lies between |
+
+## Further designs in the skeleton
+
+`experiments/roofline`, with `chunk=32,frames=2`. Each cell has three samples of p99, and the costs are at 297 MB/s. The last two rows had their own clusters.
+
+| Design | 297 MB/s | 416 MB/s | p50 | Requests | Bytes per byte |
+| --- | --- | --- | --- | --- | --- |
+| Data, then record, with one flush (`order=1`); the base of the rows from the fourth on | 3.6, 3.2, 3.9 | 8.0, 5.0, 5.0 | 1.54 | 5.9 | 3.89 |
+| Two flushes, as in the product (`order=2`) | 4.7, 3.9, 3.5 | 6.1, 5.5, 6.8 | 1.70 | 6.3 | 3.84 |
+| Data beside its record (`order=0`) | 4.8, 4.3, 3.8 | 7.7, 6.2, 7.3 | 1.66 | 6.0 | 3.91 |
+| Write-back only while no frame is in flight (`idle_write_back=1`) | 5.1, 3.3, 3.4 | 9.3, 7.0, 7.2 | 1.46 | 5.9 | 3.88 |
+| Everything through the log, so one pass fewer for large writes (`direct_pages=999`) | 6.2, 5.9, 4.3 | 11, 13, 7.5 | 2.10 | 5.3 | 4.83 |
+| Unaligned writes from 32 KiB are written once, in units of 16 KiB (`unit=4,direct_pages=8,log_percent=60`) | 3.7, 4.0, 4.3 | 6.0, 6.0, 7.3 | 1.75 | 6.2 | 3.37 |
+| The same in place, which can tear (`in_place=1,unit=1,direct_pages=8`) | 3.7, 3.2, 3.2 | 4.8, 4.9, 4.0 | 1.43 | 5.8 | 3.27 |
+
+- Write-back in idle time does not help. Presumably a loaded node has too little of it, and the deferred work comes as a burst.
+- Writing unaligned requests once saves 13% of the bytes and nothing of the tail. It would need a new format, and an index entry for each 16 KiB.
+- Only writing in place meets 5 ms at twice the reference's figure, and it breaks the first promise.
+
+## Nodes of 2 GiB
+
+With nodes of 2 GiB, both 965defd and later builds had a p99 of hundreds of milliseconds at 180 MB/s on some hosts. fio alone shows the same: random synced writes at 390 MB/s have
+a p99 of 1.5 within 2 GiB, but over 12 GiB their p50 rises to 3.5 after about 4 s. Presumably the host throttles a guest that keeps too many distinct pages dirty. We cannot see the host.
+
+The borrowed logs of six such nodes are 1.7 GiB of distinct pages, all rewritten every few seconds. So we limited the loan, with one cluster for each row and three samples of 4 s:
+
+| Loan of each node | Saturation, MB/s | At 180 MB/s: p50 | p99 (range) | Requests | Bytes per byte | p99 at 270 MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| **256 MiB (default)** | 203 | 7.0 | 152 (133 to 651) | 5.4 | 4.19 | 1,983 |
+| 64 MiB | 505 | 3.7 | 24 (17 to 29) | 6.8 | 4.22 | 1,557 |
+| None | 459 | 2.8 | 18 (6.3 to 80) | 8.1 | 4.51 | 1,417 |
+
+More bytes to fewer pages are faster, which supports that explanation. So does the skeleton, which was fast with 2 GiB only when it wrote nothing but its logs; we did not repeat that run.
+No row meets 5 ms, and a smaller log costs bytes and requests on every other disk, so the default stays. The order of the clusters was not varied.
+
+Reusing the most recently freed slot first was not built. Each overwrite frees one slot and takes one, and the allocator already prefers low slots, so the number of distinct slots follows the number of distinct blocks.
+
+## CPU time
+
+| Change | Commit | Effect |
+| --- | --- | --- |
+| A frame shares its payloads until it is sealed, and is then built in the memory that the device reads | 8eb0b1c3 | One copy of a patch instead of two and a reallocation. Not timed alone |
+| Zeros and empty log sectors are built there too | 8e581412 | One pass over memory instead of two. Not timed |
+| Table writes are planned 8 pages at a time, not 192; only a failure wakes the task that waits for one | c87173e8 | A profile had shown steps of up to 2.6 ms, and 1.5 to 3% for those wake-ups |
+
+Whole blocks and write-back keep their one copy, because [scattered heap pages fill the device's queue](copies-and-polling.md#rejected).
+With 4 KiB random writes on tmpfs, the store is 8.6% of a node's samples and the disk layer 0.9%, and no function of theirs exceeds 1.2%. We left their allocations alone.
