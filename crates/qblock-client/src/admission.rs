@@ -153,6 +153,11 @@ impl VolumeAdmission {
         }
     }
 
+    pub fn count_started_read_bytes(&self) -> usize {
+        let [lane, _] = &self.lanes;
+        lane.started.borrow().counted_bytes()
+    }
+
     fn get_lane(&self, cost: RequestCost) -> &Lane {
         &self.lanes[usize::from(cost.is_write)]
     }
@@ -263,7 +268,7 @@ impl VolumeState {
         let is_abandoned = || handle.is_abandoned();
         // Boxed to keep the future of the common case small.
         let permit = Box::pin(self.wait_for_admission(position, is_abandoned)).await;
-        if is_abandoned() && self.get_limits() != VolumeLimits::default() {
+        if is_abandoned() && self.has_rate_limits() {
             return Err(VolumeError::StaleRequest { holder_name: None });
         }
         Ok(permit)
@@ -273,6 +278,10 @@ impl VolumeState {
         let microseconds = duration.as_micros() as u64;
         self.counters.borrow_mut().queued_microseconds += microseconds;
         self.context.counters.borrow_mut().requests.queued_microseconds += microseconds;
+    }
+
+    pub fn has_rate_limits(&self) -> bool {
+        self.get_limits() != VolumeLimits::default()
     }
 
     fn get_limits(&self) -> VolumeLimits {

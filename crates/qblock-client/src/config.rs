@@ -60,6 +60,8 @@ pub struct ClientConfig {
     pub hot_read_count: u32,
     /// Memory for the payload of frequently read blocks. Zero disables that cache.
     pub block_cache_bytes: usize,
+    /// Memory for the stripes that are prefetched for sequential readers. Zero disables read-ahead.
+    pub read_ahead_bytes: usize,
 }
 
 impl Default for ClientConfig {
@@ -79,6 +81,7 @@ impl Default for ClientConfig {
             read_history_blocks: 1 << 17,
             hot_read_count: 3,
             block_cache_bytes: 256 << 20,
+            read_ahead_bytes: 32 << 20,
         }
     }
 }

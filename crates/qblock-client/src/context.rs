@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use qblock_protocol::{Holder, VolumeEntry, VolumeId};
+use qblock_protocol::{Holder, STRIPE_BYTES, VolumeEntry, VolumeId};
 use qblock_quorum::{Backoff, Cluster, QuorumError};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::claim::ClaimTable;
@@ -30,6 +31,8 @@ pub(crate) struct ClientContext {
     pub spaces: Rc<NodeSpaces>,
     pub versions: RefCell<VersionCache>,
     pub read_cache: RefCell<ReadCache>,
+    /// One permit for each prefetched stripe.
+    pub read_ahead_memory: Arc<Semaphore>,
     pub counters: RefCell<ClientCounters>,
 }
 
@@ -49,6 +52,7 @@ impl ClientContext {
             spaces: NodeSpaces::new(Rc::clone(&cluster), &config, random_id),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
             read_cache: RefCell::new(ReadCache::new(&config)),
+            read_ahead_memory: Arc::new(Semaphore::new(config.read_ahead_bytes / STRIPE_BYTES)),
             counters: RefCell::default(),
             cluster,
             config,

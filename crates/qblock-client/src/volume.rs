@@ -19,7 +19,9 @@ use crate::attachment::DetachMode;
 use crate::claim::Validity;
 use crate::counters::RequestKind;
 use crate::handle::HandleState;
-use crate::read::{ChangeList, Reader, concatenate_segments, iter_earlier_snapshots};
+use crate::read::{
+    ChangeList, PrefetchAccess, Reader, concatenate_segments, iter_earlier_snapshots,
+};
 use crate::volume_state::VolumeState;
 use crate::{
     ChangeExtent, Client, ClientKind, ErrorKind, Extent, RequestStamp, Segment, VolumeError,
@@ -192,7 +194,15 @@ impl Volume {
             };
             let cost = RequestCost::from_transfer(false, length);
             let _permit = self.state.admit_request(&self.handle, cost, &range).await?;
-            self.run_read(&range, async |reader| reader.read_segments(range.clone()).await).await
+            let stripes = self.state.advance_read_ahead(self.target, &range, || self.size_bytes());
+            for stripe in &stripes {
+                stripe.wait_for_end().await;
+            }
+            let read_segments = async |reader: Reader<'_>| {
+                let reader = Reader { prefetch: PrefetchAccess::Load(&stripes), ..reader };
+                reader.read_segments(range.clone()).await
+            };
+            self.run_read(&range, read_segments).await
         }
         .await;
         self.record_request(RequestKind::Read, length as u64, start_time, result)

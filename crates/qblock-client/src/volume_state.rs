@@ -12,6 +12,7 @@ use crate::admission::VolumeAdmission;
 use crate::attachment::AttachmentState;
 use crate::context::ClientContext;
 use crate::pending_set::PendingSet;
+use crate::read::ReadAhead;
 use crate::shared_call::SharedCall;
 use crate::write::{WriteQueue, WriteRequest};
 
@@ -28,6 +29,7 @@ pub(crate) struct VolumeState {
     pub measured_pool_bytes: Cell<Option<u64>>,
     pub attachment: AttachmentState,
     pub admission: VolumeAdmission,
+    pub read_ahead: Rc<RefCell<ReadAhead>>,
     pub queue: RefCell<WriteQueue<WriteRequest>>,
     /// Writes and discards that have no result yet.
     pub pending_requests: PendingSet,
@@ -50,6 +52,7 @@ impl VolumeState {
             measured_pool_bytes: Cell::new(None),
             attachment: AttachmentState::default(),
             admission: VolumeAdmission::default(),
+            read_ahead: Rc::default(),
             queue: RefCell::new(WriteQueue::new()),
             pending_requests: PendingSet::default(),
             pending_replicas: PendingSet::default(),

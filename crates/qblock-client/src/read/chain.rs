@@ -14,7 +14,8 @@ use super::{BlockData, BlockRequest, Reader, StripeData};
 impl<'a> Reader<'a> {
     pub(super) fn get_parent_reader(self) -> Result<Option<Self>, QuorumError> {
         Ok(self.context.get_volume(self.volume_id)?.parent.map(|parent| {
-            Self::new(self.context, parent.volume_id, ReadTarget::Snapshot(parent.layer_id))
+            let target = ReadTarget::Snapshot(parent.layer_id);
+            Self { prefetch: self.prefetch, ..Self::new(self.context, parent.volume_id, target) }
         }))
     }
 

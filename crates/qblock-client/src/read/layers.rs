@@ -9,6 +9,7 @@ use qblock_quorum::{BlockValue, QuorumError, ReadTarget, StripeValue};
 use smallvec::SmallVec;
 
 use super::cache::{HistoryKey, LocatedRecord, ReadPlan, RecordEpoch};
+use super::prefetch::PrefetchedBlock;
 use super::{BlockData, BlockRequest, Reader, StripeData};
 
 /// The progress of one block's read.
@@ -25,6 +26,7 @@ struct BlockRead {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PayloadSource {
     Memory,
+    Prefetch,
     RackCopy,
     /// The node is unknown if the payload needed a separate fetch.
     Member(Option<NodeId>),
@@ -64,8 +66,9 @@ impl Reader<'_> {
         self,
         requests: &[BlockRequest],
     ) -> Result<StripeData, QuorumError> {
-        let is_coalesced =
-            self.target != ReadTarget::Head && self.context.read_cache.borrow().has_memory();
+        let is_coalesced = self.target != ReadTarget::Head
+            && !self.prefetch.has_stripes()
+            && self.context.read_cache.borrow().has_memory();
         if is_coalesced {
             self.wait_for_running_reads(requests).await;
         }
@@ -159,9 +162,13 @@ impl Reader<'_> {
     ) -> BlockRead {
         let history_key = (self.volume_id, self.target, block_index);
         let mut cache = self.context.read_cache.borrow_mut();
-        let plan =
-            cache.plan_read(history_key, mask, record_epoch, |key| self.select_copy_node(key));
+        let prefetched_plan = self.prefetch.plan_read(history_key, mask, record_epoch);
+        let is_prefetched = prefetched_plan.is_some();
+        let plan = prefetched_plan.unwrap_or_else(|| {
+            cache.plan_read(history_key, mask, record_epoch, |key| self.select_copy_node(key))
+        });
         let source = match plan.copy_node_id.zip(plan.expected_record) {
+            _ if plan.pages.is_some() && is_prefetched => PayloadSource::Prefetch,
             _ if plan.pages.is_some() => PayloadSource::Memory,
             Some((node_id, (key, _))) if self.is_copy_node_usable(node_id, key) => {
                 PayloadSource::RackCopy
@@ -174,10 +181,11 @@ impl Reader<'_> {
         let is_flattened =
             || self.context.get_volume(self.volume_id).map_or(true, |volume| volume.is_flattened);
         let confirmed_record = plan.expected_record.filter(|(_, record)| {
-            self.target != ReadTarget::Head
+            let is_final = self.target != ReadTarget::Head
                 && record_epoch.is_some()
                 && self.context.leader_contact.has_recent_reply()
-                && !(record.kind == RecordKind::Absent && is_flattened())
+                && !(record.kind == RecordKind::Absent && is_flattened());
+            guard!("R4.prefetched-record", is_final, else is_final || is_prefetched)
         });
         BlockRead { block_index, plan, confirmed_record, source, is_doubtful: false }
     }
@@ -220,13 +228,18 @@ impl Reader<'_> {
             return BlockData::Doubtful(self.volume_id);
         }
         let located_record = confirmed_record.expect("a complete read has a record");
+        let history_key = (self.volume_id, self.target, block_index);
+        self.prefetch.store_block(history_key, || PrefetchedBlock {
+            located_record,
+            record_epoch,
+            pages: plan.pages.clone(),
+        });
         if let Some(pages) = &plan.pages {
             self.count_payload(source, ((pages.mask() & plan.mask).len() * PAGE_BYTES) as u64);
         }
         if confirmed_record != plan.expected_record {
             // A scan of the records must not evict the history of the blocks that are in use.
             if !plan.mask.is_empty() {
-                let history_key = (self.volume_id, self.target, block_index);
                 self.context.read_cache.borrow_mut().replace_record(
                     history_key,
                     located_record,
@@ -252,6 +265,8 @@ impl Reader<'_> {
     fn count_payload(self, source: PayloadSource, payload_bytes: u64) {
         let mut counters = self.context.counters.borrow_mut();
         match source {
+            // The prefetch has counted its own source.
+            PayloadSource::Prefetch => {}
             PayloadSource::Memory => counters.memory_read_bytes += payload_bytes,
             PayloadSource::RackCopy => counters.copy_read_bytes += payload_bytes,
             PayloadSource::Member(node_id) => {

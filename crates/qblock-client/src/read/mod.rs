@@ -1,6 +1,6 @@
 //! The read path: byte ranges (`segments`), parents (`chain`), one volume's layers (`layers`),
-//! cached payload (`cache`, `coalescing`, `copies`) and allocation (`candidates`, `extents`,
-//! `changes`).
+//! cached payload (`cache`, `coalescing`, `copies`), read-ahead (`read_ahead`, `prefetch`) and
+//! allocation (`candidates`, `extents`, `changes`).
 
 mod cache;
 mod candidates;
@@ -12,6 +12,8 @@ mod extents;
 mod layers;
 mod listing_limit;
 mod offer_limit;
+mod prefetch;
+mod read_ahead;
 mod segments;
 
 use std::cell::Cell;
@@ -27,6 +29,8 @@ pub use self::changes::ChangeExtent;
 pub(crate) use self::changes::{ChangeList, iter_earlier_snapshots};
 pub use self::extents::Extent;
 pub(crate) use self::listing_limit::ListingLimit;
+pub(crate) use self::prefetch::PrefetchAccess;
+pub(crate) use self::read_ahead::ReadAhead;
 pub use self::segments::Segment;
 pub(crate) use self::segments::concatenate_segments;
 use crate::block_range::get_block_offset;
@@ -40,11 +44,18 @@ pub(crate) struct Reader<'a> {
     pub target: ReadTarget,
     /// Predicts whether a block falls through to the parent. Each read updates it.
     pub is_parent_expected: Option<&'a Cell<bool>>,
+    pub prefetch: PrefetchAccess<'a>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(context: &'a Rc<ClientContext>, volume_id: VolumeId, target: ReadTarget) -> Self {
-        Self { context, volume_id, target, is_parent_expected: None }
+        Self {
+            context,
+            volume_id,
+            target,
+            is_parent_expected: None,
+            prefetch: PrefetchAccess::NONE,
+        }
     }
 
     /// Returns the error of a request that needs the content of a doubtful block of `volume_id`.

@@ -23,6 +23,7 @@ mod pauses;
 mod pending_limits;
 mod pools;
 mod racing_reads;
+mod read_ahead;
 mod read_copies;
 mod refused_writes;
 mod replication;
