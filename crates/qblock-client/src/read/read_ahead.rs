@@ -3,6 +3,7 @@
 //! The state belongs to the volume, because a client can spread one stream over several connections.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -113,11 +114,11 @@ impl VolumeState {
             {
                 break;
             }
-            if !read_ahead.stripes.contains_key(&(target, index)) {
+            if let Entry::Vacant(entry) = read_ahead.stripes.entry((target, index)) {
                 let memory = Arc::clone(&self.context.read_ahead_memory);
                 let Ok(permit) = memory.try_acquire_owned() else { break };
                 let stripe = Rc::new(PrefetchedStripe::new(permit));
-                read_ahead.stripes.insert((target, index), Rc::clone(&stripe));
+                entry.insert(Rc::clone(&stripe));
                 self.spawn_prefetch((target, index), stripe, range);
             }
             let stream = read_ahead.streams.back_mut().expect("record_read has added a stream");
