@@ -164,6 +164,13 @@ impl ClusterModel {
         self.publish_node(NodeEntry { revision, mode: NodeMode::Draining, ..entry });
     }
 
+    pub fn set_capacity(&mut self, node_index: u32, capacity_slots: u32) {
+        self.nodes[node_index as usize].capacity_slots = capacity_slots;
+        let entry = self.state.get_node(NodeId::new(node_index)).unwrap().clone();
+        let quota_bytes = convert_slots_to_bytes(capacity_slots);
+        self.publish_node(NodeEntry { revision: entry.revision.next(), quota_bytes, ..entry });
+    }
+
     fn publish_node(&mut self, entry: NodeEntry) {
         self.state.merge(StateUpdate { nodes: vec![entry], ..StateUpdate::default() });
         self.nodes.iter_mut().for_each(|node| node.planner.reset_backoff());
@@ -175,10 +182,14 @@ impl ClusterModel {
         let added_slots = (fill - self.summarize_space().mean_fill) * capacity_slots;
         for _ in 0..(added_slots / f64::from(unit_slots * 3)) as u64 {
             let index = self.random.random_range(0..self.state.group_count());
-            self.sizes.0[index as usize] += unit_slots;
-            for member in self.state.get_group(GroupId::new(index)).unwrap().members {
-                self.nodes[get_index(member)].required_slots += unit_slots;
-            }
+            self.add_slots(GroupId::new(index), unit_slots);
+        }
+    }
+
+    pub fn add_slots(&mut self, group_id: GroupId, slot_count: u32) {
+        self.sizes.0[group_id.get() as usize] += slot_count;
+        for member in self.state.get_group(group_id).unwrap().members {
+            self.nodes[get_index(member)].required_slots += slot_count;
         }
     }
 

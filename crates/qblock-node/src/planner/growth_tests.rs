@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use qblock_protocol::BLOCKS_PER_STRIPE;
+use qblock_protocol::{BLOCKS_PER_STRIPE, GroupId, NodeId};
 
 use super::cluster_model::{ClusterModel, ModelNode};
 
@@ -119,6 +119,38 @@ fn gives_groups_in_proportion_to_quotas() {
 
         assert_balanced(&model.nodes);
     }
+}
+
+/// Halves the quota of a node that has twice the others' groups. The groups without that node are
+/// `size_factor` times as large as its own.
+fn check_balance_after_halved_quota(size_factor: u32) {
+    let (group_count, node_index) = (2048, 6);
+    let mut model = ClusterModel::new(node_index, LARGE_SLOTS, group_count, 1);
+    model.add_node(node_index, 2 * LARGE_SLOTS);
+    model.run_until_quiet();
+    for group_id in (0..group_count).map(GroupId::new) {
+        let members = model.state.get_group(group_id).unwrap().members;
+        let is_small = members.iter().any(|member| member.node_id == NodeId::new(node_index));
+        let factor = if is_small { 1 } else { size_factor };
+        model.add_slots(group_id, factor * LARGE_SLOTS / group_count / 2);
+    }
+
+    model.set_capacity(node_index, LARGE_SLOTS);
+    model.run_until_quiet();
+
+    assert_balanced(&model.nodes);
+}
+
+#[test]
+fn balances_groups_of_equal_size_after_quota_is_halved() {
+    check_balance_after_halved_quota(1);
+}
+
+/// An open bug: groups with data move only while the fills differ.
+#[test]
+#[should_panic(expected = "groups=")]
+fn balances_group_count_of_node_with_only_small_groups() {
+    check_balance_after_halved_quota(4);
 }
 
 #[test]
