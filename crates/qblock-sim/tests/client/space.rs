@@ -400,7 +400,7 @@ fn reports_constant_usable_space_while_writes_fill_nodes() {
 #[test]
 #[should_panic(expected = "the stopped member has no slots for")]
 fn refuses_new_blocks_while_full_member_without_replacement_is_down() {
-    let options = create_options(&[1000, 1000, 400]);
+    let options = create_options(&[400, 400, 100]);
     run_scenario(options, create_config("first"), async |cluster, _, volume| {
         let end = fill_volume(cluster, &volume).await;
         cluster.kill_process("node-2");
