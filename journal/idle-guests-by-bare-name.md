@@ -76,7 +76,8 @@ An operator has that rule already: run no unlock, and use `volume attach --force
 A second independent model-run review failed to refute that case. It tried to recognize a reconnection by its first request, since a booting guest first reads sector 0. An incoming QEMU or a tool does not, and an old guest can.
 It also found no wrong answer for [a client that the controllers miss](bugs/unknown-client-volume-deleted.md).
 
-Guest schedules found two gaps of the overlap mark. The first unlock left a killed guest's marked claim, which then displaced the next guest; it now ends that claim.
+Guest schedules found two gaps of the overlap mark. The first unlock left a killed guest's marked claim, which then displaced the next guest.
+Ending that claim with the first unlock was tried and reverted: an idle reader after its gateway's restart has the same claim, so the unlock for another gateway's stale guest permitted a deletion under it. The price is a second unlock.
 And a rebuild of the controllers lost a mark that no node had stored yet, so the guest overwrote the writer. A rebuild now marks every reader beside another gateway's holder. Storing the mark before the open returns would cost a second sync for each backup.
 
 The guest schedules' checker had exempted a guest that starts beside a responsive writer. That exemption is gone.

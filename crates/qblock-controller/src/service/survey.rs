@@ -27,7 +27,7 @@ impl Leader {
         Ok(Survey { claims, silent_holder, ..Survey::default() })
     }
 
-    /// Surveys the claims on `name`, or on all names, that are not active or overlap a writer.
+    /// Surveys the claims on `name`, or on all names, that are not active.
     pub async fn survey_inactive_claims(
         &self,
         name: Option<&String>,
@@ -36,8 +36,7 @@ impl Leader {
         let claims: Vec<Claim> = {
             let machine = self.borrow_machine();
             let is_selected = |&(volume_name, claim): &(&String, &Claim)| {
-                name.is_none_or(|name| name == volume_name)
-                    && (!claim.state.is_active() || claim.overlaps_writer)
+                name.is_none_or(|name| name == volume_name) && !claim.state.is_active()
             };
             machine
                 .cluster()

@@ -630,7 +630,12 @@ impl Driver {
             if !fleet.get_entry().attachments.is_empty() {
                 fleet.detach_volume(None, false).await.expect("no ID has a connection");
             }
+            let was_restricted = fleet.get_entry().is_restricted();
             fleet.unlock_volume().await.expect("the volume exists");
+            // An unlock that lifts a restriction keeps the active claims (W3).
+            if was_restricted && fleet.get_entry().claims.iter().any(|it| it.overlaps_writer) {
+                fleet.unlock_volume().await.expect("the volume exists");
+            }
         }
         let guest = fleet.start_writer(fleet.0.options.seed as usize % GATEWAY_COUNT).await;
         guest.write(1).await.expect("the only guest can write");

@@ -53,9 +53,8 @@ fn refuses_read_of_displaced_guest_only_after_revert() {
     });
 }
 
-/// Found by seed 3000001080.
 #[test]
-fn ends_displaced_and_overlapping_claims_of_killed_guests_with_one_unlock() {
+fn ends_overlapping_claim_of_killed_guest_only_with_unlock_that_lifts_no_restriction() {
     run_by_name(async |fleet| {
         let displaced = start_bare_guest(fleet, 2).await;
         let writer = fleet.start_writer(1).await;
@@ -67,6 +66,8 @@ fn ends_displaced_and_overlapping_claims_of_killed_guests_with_one_unlock() {
 
         fleet.unlock_volume().await.unwrap();
 
+        assert_command_refused(fleet.revert_volume(false).await);
+        fleet.unlock_volume().await.unwrap();
         fleet.start_writer(0).await;
     });
 }

@@ -4,12 +4,11 @@ use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{Claim, ClientHistory, VolumeEntry, guard};
 
 use super::transfer::cancel_bare_transfer;
-use super::writer::has_outdated_client;
 use super::{AccessChange, ClientStatus, Survey, list_client_names, restore_closed_claims};
 use crate::machine::{CommandResult, Output, StateMachine};
 
 impl StateMachine {
-    /// An unlock that lifts a restriction says nothing about the claims that may write. Only if there is none
+    /// An unlock that lifts a restriction says nothing about the active claims. Only if there is none
     /// does it end those. It never ends a claim whose connected client could reconnect.
     pub(in crate::machine) fn unlock_name(
         &mut self,
@@ -91,15 +90,7 @@ impl StateMachine {
                 && guard!("W3.unlock-keeps-connected-guest"))
                 || (volume.find_target(claim.snapshot_name.as_deref()) != Some(claim.target)
                     && guard!("W4.unlock-keeps-former-client"));
-            match claim.state.is_active() {
-                // Its next write would displace it, and need another unlock.
-                true => {
-                    has_outdated_client(volume, claim)
-                        && !survey.has_client(claim)
-                        && guard!("W3.unlock-ends-overlapping-claim")
-                }
-                false => !needs_claim || !survey.has_client(claim),
-            }
+            !claim.state.is_active() && (!needs_claim || !survey.has_client(claim))
         });
         let claim_ids = Vec::from_iter(claims.map(|claim| claim.claim_id));
         self.end_unlocked_claims(volume, |claim| {
