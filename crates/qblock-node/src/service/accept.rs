@@ -12,6 +12,7 @@ use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError,
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use super::granted_rows::{merge_partner_catalogs, needs_partner_catalogs};
 use super::patches::{count_patch_bytes, expand_patch, is_patch_too_large};
 use super::reserve::{
     BUSY, check_spare_row, claim_rows, convert_write_error, count_refusals, is_new_key,
@@ -131,6 +132,12 @@ pub(super) async fn handle_accept(session: &Session, request: Accept) -> Pending
     }
     drop(credit_slots);
     let written_blocks = write_blocks_ahead(acceptor, &proposals, &spaces).await;
+    if acceptance.may_take_granted_rows()
+        && guard!("R16.granted-row-awaits-catalog")
+        && needs_partner_catalogs(acceptor, &proposals)
+    {
+        Box::pin(merge_partner_catalogs(acceptor, header.group_id)).await;
+    }
     acceptor.log.wait_for_space(proposals.len(), patch_bytes).await;
     let entry_bytes = (proposals.len() - 1) * MAX_PENDING_ENTRY_BYTES;
     if guard!("key-order.patch-awaits-log-share")
@@ -230,6 +237,12 @@ fn apply_mark(acceptor: &Acceptor, mark: &CommitMark) {
 }
 
 impl Acceptance<'_> {
+    /// Returns whether the other members hold the records, so that this node votes without a slot or
+    /// a spare row if it must.
+    fn may_take_granted_rows(&self) -> bool {
+        self.admission == Admission::Repair && self.mode == AcceptMode::Replicated
+    }
+
     /// Verifies the content, and returns the space that storing it takes. `earlier_bytes` is the
     /// size of the request's earlier patches.
     async fn admit_proposal(
@@ -345,9 +358,7 @@ impl Acceptance<'_> {
             kind = AcceptKind::Replicated;
         }
         match space.and_then(|space| self.store_proposal(proposal, kind, space)) {
-            Err(_)
-                if self.admission == Admission::Repair && self.mode == AcceptMode::Replicated =>
-            {
+            Err(_) if self.may_take_granted_rows() => {
                 let sequence = (acceptor.store.accept_without_payload(key, ballot, record))
                     .map_err(|error| convert_write_error(acceptor, error))?;
                 acceptor.counters.borrow_mut().accepted_without_payload_count += 1;

@@ -8,6 +8,7 @@ mod copies;
 mod credits;
 mod discard_queue;
 mod expired_slots;
+mod granted_rows;
 mod inspect;
 mod key_order;
 mod leaderless_gateways;

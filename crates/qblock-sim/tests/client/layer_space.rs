@@ -8,7 +8,8 @@ use futures::FutureExt;
 use futures::future::{join, join_all, select};
 use qblock_client::{Client, ErrorKind, Volume};
 use qblock_protocol::message::block::{Accept, Commit};
-use qblock_protocol::message::control::{NodeCommand, RenewAttachment};
+use qblock_protocol::message::control::{Heartbeat, NodeCommand, RenewAttachment};
+use qblock_protocol::message::repair::CompareDigests;
 use qblock_protocol::message::rows::{CountFreeRows, GrantRows, RequestRows};
 use qblock_sim::{Cluster, ClusterOptions, Message, NetworkConditions, RuleAction};
 use qblock_store::SpaceClass;
@@ -72,6 +73,25 @@ fn overwrites_and_discards_blocks_of_deleted_snapshot_above_lowered_quota() {
             overwrite_and_discard(cluster, &volume, end).await;
         });
     }
+}
+
+#[test]
+fn keeps_granted_rows_on_member_that_has_not_learned_of_snapshot_deletion() {
+    run_scenario(create_options(&[200; 3]), create_config("first"), async |cluster, _, volume| {
+        let end = fill_volume(cluster, &volume).await;
+        set_slot_counts(cluster, 40).await;
+        create_snapshot(cluster, "disk", "backup").await;
+        sleep(TIMEOUT).await;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_from("node-1")
+                && (message.is_request::<Heartbeat>() || message.is_request::<CompareDigests>())
+        });
+        delete_snapshot(cluster, "backup").await;
+
+        volume.discard(0, end).await.unwrap();
+
+        assert_zeros(&volume, 0, end).await;
+    });
 }
 
 /// Uses up the slots with `volume`, and the rows with discards in clones. Returns the written length.
