@@ -21,6 +21,7 @@ decision is which.
 | **A position on tmpfs for restarts; both partners, or one and two witnesses, for reboots** | Only a reboot without witnesses waits. The cost is one `pwrite` to tmpfs per batch of votes |
 
 The runtime position is written with `pwrite`, not through a mapping: a kill cannot tear a system call's copy into one page, so it needs no checksum and no second slot.
+A change within one word [later became a store to a mapping](node-handlers.md), and reports go to [fewer partners](position-reports.md).
 
 ## What the model did not have
 
