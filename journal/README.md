@@ -119,6 +119,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [copies-and-polling](copies-and-polling.md): Memory copies, page faults and busy polling.
 - [request-path](request-path.md): The CPU floor of a request, and running it to completion.
 - [gateway-path](gateway-path.md): The gateway's request path, driven by replies.
+- [read-ahead](read-ahead.md): Prefetches for sequential readers, confirmed at each request.
 - [transport-costs](transport-costs.md): Faster page checksums, when the network thread pays, and why fewer copies and allocations did not.
 - [third-vote](third-vote.md): How long a write waits for its third vote, and the round that replaces it.
 - [node-footprint](node-footprint.md): CPU time and memory of a lightly loaded node.
