@@ -160,7 +160,8 @@ fn refuses_waiting_writes_after_takeover_whose_fence_is_delayed() {
                 && !member_names.iter().any(|name| message.is_to(name))
         });
         network.wait_for_message(Message::is_reply::<AttachWriter>).await;
-        sleep(Duration::from_secs(3)).await;
+        // This outlasts the timeouts of the open's push and of the attachment's, which follows it.
+        sleep(Duration::from_millis(4500)).await;
         network.remove_rule(rule_id);
     });
 }

@@ -262,6 +262,20 @@ fn migrates_back_by_id_beside_connected_stale_guest() {
 }
 
 #[test]
+fn refuses_idle_guest_after_kill_of_its_gateway_inspection_and_replacement() {
+    run_by_name(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        fleet.restart_gateway(0);
+        fleet.inspect_export(0).await.unwrap();
+        sleep(SHORT_DELAY).await;
+
+        run_replacement(fleet, 1).await;
+
+        assert_write_refused(&guest).await;
+    });
+}
+
+#[test]
 fn keeps_refusing_stale_guest_after_inspections_and_clean_restarts() {
     run_by_id_and_name(async |fleet| {
         let guest = fleet.start_writer(0).await;
@@ -362,6 +376,20 @@ fn refuses_old_id_after_new_one_on_same_gateway() {
 }
 
 /// The holder needs no new attach epoch for such a guest, and must still displace the other claim.
+#[test]
+fn refuses_migration_destination_after_new_guest_has_written_on_source() {
+    run_by_name(async |fleet| {
+        let first_guest = fleet.start_writer(0).await;
+        fleet.transfer_volume(Some(0), 1).await.unwrap();
+        let destination = start_bare_guest(fleet, 1).await;
+        let second_guest = start_bare_guest(fleet, 0).await;
+        first_guest.shut_down();
+        second_guest.write(0).await.unwrap();
+
+        assert_write_refused(&destination).await;
+    });
+}
+
 #[test]
 fn refuses_reader_of_other_gateway_after_new_guest_has_written_on_holder() {
     run_by_name(async |fleet| {

@@ -149,6 +149,21 @@ fn votes_after_restarts_with_one_partner_and_nothing_else() {
 }
 
 #[test]
+fn waits_after_restart_until_one_partner_returns() {
+    Cluster::run(create_options(4), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        cluster.list_node_names().iter().for_each(|name| cluster.kill_process(name));
+
+        cluster.start_process(&roles.first);
+
+        assert_node_waits(&cluster, &roles.first).await;
+        cluster.start_process(&roles.second);
+        wait_until_true(|| is_voting(&cluster, &roles.first)).await;
+    });
+}
+
+#[test]
 fn waits_after_reboot_with_silent_partner_until_operator_confirms() {
     Cluster::run(create_options(3), async |cluster| {
         let Members { subject, holder, value, .. } = write_first_value(&cluster).await;
