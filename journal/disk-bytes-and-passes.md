@@ -33,11 +33,11 @@ Only the check is outside the noise. Wrong guess: it must also lower the request
 
 | Patch in `experiments/` | Idea | State |
 | --- | --- | --- |
-| `deferred-block-write.patch` | A copied block goes to its slot after its frame, and proofs and truncation wait for that write. A 64 KiB write at depth 1 then waits for half the bytes and one sync | p50 2.43 against 2.78 on a busy machine with four writers. An earlier version passed the store's random crash tests. It failed four directed ones, which expect the block in its slot at the acknowledgement |
+| `deferred-block-write.patch` | A copied block goes to its slot after its frame, and proofs and truncation wait for that write. A 64 KiB write at depth 1 then waits for half the bytes and one sync | p50 2.43 against 2.78 on a busy machine with four writers. It passes the store's random crash tests, but fails four directed ones, which expect the block in its slot at the acknowledgement |
 | `earlier-write-back.patch` | A borrowed log keeps an eighth of its length free, not a quarter of the fixed area. By calculation, today's margin lasts about 30 ms, so write-back hurries just when the disk is busy | Not measured |
 | `fewer-block-copies.patch` | While a frame is in flight, only a request of one block has it copied. Parts of large writes and cached copies are written once | Not measured. The table above bounds the gain at 0.06 bytes per byte without pacing |
 
-A first version of the last patch gave small aligned writes a budget of copies beside other blocks' writes. Copying every single block gains no p99, so we dropped it.
+The first patch also has a budget, from which small aligned writes are copied beside other blocks' writes. Copying every single block gains no p99, so that part is not worth keeping.
 
 ## A cheaper proof
 
