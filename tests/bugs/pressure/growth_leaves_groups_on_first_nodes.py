@@ -1,15 +1,18 @@
 """A cluster with little data grows from 3 to 9 nodes, and a volume then writes 30% of the usable space.
 
-Expected: the new nodes have taken their share of the groups, so no node has twice the mean fill.
+Expected: each node's group count comes within 20% of the mean, so no node has twice the mean fill.
 """
 
 import os
 
 from separate_processes import MIB, Cluster, print_progress, run_scenario, wait_until
 
+GROUP_COUNT = 8192
+MEAN_GROUP_COUNT = 3 * GROUP_COUNT / 9
+
 
 def list_failures():
-    with Cluster(quota="128M", group_count=8192) as cluster:
+    with Cluster(quota="128M", group_count=GROUP_COUNT) as cluster:
         cluster.start_all_processes()
         cluster.create_volume("first", 12 * MIB)
         for index in range(3, 9):
@@ -18,10 +21,12 @@ def list_failures():
 
         def is_rebalanced():
             nodes = cluster.get_json("status")["nodes"]
-            return len(nodes) == 9 and all(node["group_count"] > 8192 // 6 for node in nodes)
+            return len(nodes) == 9 and all(0.8 <= node["group_count"] / MEAN_GROUP_COUNT <= 1.2 for node in nodes)
 
-        wait_until(is_rebalanced, 60)
+        is_balanced = wait_until(is_rebalanced, 60)
         print_progress("groups:", [node["group_count"] for node in cluster.get_json("status")["nodes"]])
+        if not is_balanced:
+            return ["a node's group count is not within 20% of the mean"]
         cluster.run_qblock("volume", "create", "second", "--size", 80 * MIB)
         handle = cluster.open_export("second")
         for offset in range(0, 80 * MIB, MIB):
