@@ -33,11 +33,34 @@ Only the check is outside the noise. Wrong guess: it must also lower the request
 
 | Patch in `experiments/` | Idea | State |
 | --- | --- | --- |
-| `deferred-block-write.patch` | A copied block goes to its slot after its frame, and proofs and truncation wait for that write. A 64 KiB write at depth 1 then waits for half the bytes and one sync | p50 2.43 against 2.78 on a busy machine with four writers. It passes the store's random crash tests, but fails four directed ones, which expect the block in its slot at the acknowledgement |
-| `earlier-write-back.patch` | A borrowed log keeps an eighth of its length free, not a quarter of the fixed area. By calculation, today's margin lasts about 30 ms, so write-back hurries just when the disk is busy | Not measured |
-| `fewer-block-copies.patch` | While a frame is in flight, only a request of one block has it copied. Parts of large writes and cached copies are written once | Not measured. The table above bounds the gain at 0.06 bytes per byte without pacing |
+| `deferred-block-write.patch` | A copied block goes to its slot after its frame, and proofs and truncation wait for that write. A 64 KiB write at depth 1 then waits for half the bytes and one sync | p50 2.43 against 2.78 on a busy machine with four writers; depth 1 on an idle one was not measured. It passes the store's random crash tests, but fails four directed ones, which expect the block in its slot at the acknowledgement |
+| `earlier-write-back.patch` | A borrowed log keeps an eighth of its length free, not a quarter of the fixed area. By calculation, today's margin lasts about 30 ms, so write-back hurries just when the disk is busy | Within the noise at 238 MB/s. It may help near saturation |
+| `fewer-block-copies.patch` | While a frame is in flight, only a request of one block has it copied. Parts of large writes and cached copies are written once | Its two predecessors, in the next table, saved 0.04 and 0.12 bytes per byte. The first hung two tests of the node, which accept a block beside a frame while the clock is stopped. This version is untested |
 
 The first patch also has a budget, from which small aligned writes are copied beside other blocks' writes. Copying every single block gains no p99, so that part is not worth keeping.
+
+A build with the first and the last idea, at 238 MB/s, with medians of nine samples of 1 s:
+
+| Variant | p50 | p99 (range) | Bytes per byte |
+| --- | --- | --- | --- |
+| Both | 1.95 | 8.2 (5.8 to 11) | 4.15 |
+| Today's rule for copies | 2.06 | 8.8 (5.8 to 12) | 4.19 |
+| No budget, and copies only while the disk is idle | 1.93 | 6.9 (6.0 to 9) | 4.07 |
+| A copied block is written beside its frame, as today | 1.94 | 7.1 (6.0 to 10) | |
+| An extra `fdatasync` with the first write of each tick, so that the inode is written beside the data | 2.00 | 7.7 (5.5 to 10) | |
+| Table writes planned 192 pages at a time, as before c87173e8 | 1.92 | 7.5 (5.3 to 10) | 4.11 |
+
+None of the latencies differs beyond the noise. Of the bytes, frames were 1.84, whole blocks 1.42 and write-back 0.87. No request waited for log space, and almost no patch was expanded.
+
+The free part of a borrowed log, with five samples of 2 s:
+
+| Free part | p99 at 238 MB/s | Bytes per byte | p99 at 327 MB/s |
+| --- | --- | --- | --- |
+| **A quarter of the fixed area (today)** | 7.3 (6.0 to 8) | 4.07 | 264 (9.3 to 713) |
+| An eighth of the log | 6.6 (6.0 to 8) | 4.12 | 15 (11 to 253) |
+| A quarter of the log | 7.7 (7.2 to 10) | 4.21 | 12 (9.5 to 408) |
+
+Each had a sample with a stall at 327 MB/s, so that column needs a repetition. **The byte target is missed**, with about 4.07. Requests are about 6.4 at 300 MB/s.
 
 ## A cheaper proof
 
@@ -82,8 +105,11 @@ The borrowed logs of six such nodes are 1.7 GiB of distinct pages, all rewritten
 | 64 MiB | 505 | 3.7 | 24 (17 to 29) | 6.8 | 4.22 | 1,557 |
 | None | 459 | 2.8 | 18 (6.3 to 80) | 8.1 | 4.51 | 1,417 |
 
-More bytes to fewer pages are faster, which supports that explanation. So does the skeleton, which was fast with 2 GiB only when it wrote nothing but its logs; we did not repeat that run.
-No row meets 5 ms, and a smaller log costs bytes and requests on every other disk, so the default stays. The order of the clusters was not varied.
+**A repetition on another, busy host did not confirm that gain.** In the order 64, 256, 256 and 64 MiB, saturation was 238, 277, 266 and 464 MB/s, and the p99 at 180 MB/s was 7.6, 7.0, 5.2 and 6.3.
+The smaller loan cost 0.15 bytes per byte there. Each cluster's p99 was higher at 90 and 135 MB/s than at 180, which it ran last, so the host may still have been writing the warm-up's data.
+
+The cause therefore remains a hypothesis. The skeleton fits it, as it was fast with 2 GiB only when it wrote nothing but its logs; we did not repeat that run.
+No limit met 5 ms, and a smaller log costs bytes and requests on every other disk, so the default stays.
 
 Reusing the most recently freed slot first was not built. Each overwrite frees one slot and takes one, and the allocator already prefers low slots, so the number of distinct slots follows the number of distinct blocks.
 
