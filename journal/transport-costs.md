@@ -71,6 +71,19 @@ The copy itself is cheap. Its cost is the first write to memory that is in no ca
 
 Direct decryption also needs `unsafe` code, because the cipher takes only an initialized buffer. We did not accept that for at most 2%.
 
+## Open: a network thread at a lower load
+
+A node's thread is about 65% busy at 300 MB/s, so requests queue for it. We lowered `MAX_UTILIZATION` in `rpc/src/tcp/network_thread.rs`, in a release
+build of 4256dd3b on the idle guest. The main workload ran on the disk with nodes of 1 GiB, in two alternating runs. Latencies are in ms, for writes of at most 64 KiB.
+
+| Links move from | p50 at 180 MB/s | p99 | p50 at 300 MB/s | p99 | CPU, s/GB | Saturation, MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 80% of a core | 1.50, 1.66 | 5.3, 5.2 | 1.96, 2.40 | 8.1, 8.0 | 22.1, 22.2 | 448, 450 |
+| 45% | 1.73, 1.75 | 4.5, 4.4 | 2.35, 2.42 | 6.7, 7.5 | 25.1, 26.3 | 425, 421 |
+
+The p99 was 6 to 17% lower in all four pairs, unlike in [an earlier attempt](request-path.md#rejected). That costs 14 to 18% more CPU time, a higher median
+and 6% of the saturation. Two runs do not settle that trade-off, so the limit stays at 80%. Fat link-time optimization was not measured again.
+
 ## Not built
 
 - **Decrypting into the buffer that the disk writes from.** Writes from the heap [are slower](copies-and-polling.md#rejected), and the store keeps a patch for
