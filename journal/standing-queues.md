@@ -70,6 +70,11 @@ of under 100, so we kept 20 ms and raised the minimum, in the end only for volum
 about 125 ms against 180, at 635 MB/s against 613. That trade-off remains. Marks for an accept that is already in flight used to take a packet of their own, about
 5% of the CPU time there; they now wait for the next request.
 
+### A pause of the senders
+
+A connection's window follows the shortest delay of each interval. When all loads paused briefly, that was zero, and the windows doubled on a link that was as saturated as before.
+In the simulator a light write then took up to 126 ms, against a median of 50. A window now grows by more than its fixed step only if the previous interval was below the target too. The longest write takes 69 ms.
+
 ## Slow disks and timeouts
 
 The test with disk operations of 1.5 to 3.5 s passed by luck: 10 of 12 other seeds ended in `EIO` or `ENOSPC`. A write needs several

@@ -1,6 +1,7 @@
 //! The window of one connection, inferred from the delay that the node cannot measure: links,
 //! socket buffers and the threads at both ends.
 
+use std::mem;
 use std::time::Duration;
 
 use qblock_protocol::guard;
@@ -26,6 +27,8 @@ pub(super) struct PathWindow {
     /// The shortest transit time, which contains no queueing.
     base_time: Duration,
     interval: Interval,
+    /// The standing delay in the previous interval.
+    previous_delay: Duration,
 }
 
 struct Interval {
@@ -60,6 +63,7 @@ impl PathWindow {
             window,
             base_time: Duration::MAX,
             interval: Interval::new(now),
+            previous_delay: Duration::ZERO,
         }
     }
 
@@ -90,6 +94,8 @@ impl PathWindow {
             && now >= interval.start_time + MIN_ADJUSTMENT_INTERVAL
         {
             let delay = interval.min_time - self.base_time;
+            // A short pause of the senders empties the queue, and does not show that the path is faster.
+            let delay = delay.max(mem::replace(&mut self.previous_delay, delay).min(TARGET_DELAY));
             self.window.min_bytes =
                 (MIN_WINDOW_BYTES * sample.waiting_count.max(1)).min(IDLE_WINDOW_BYTES);
             self.window.adjust(
