@@ -121,7 +121,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [gateway-path](gateway-path.md): The gateway's request path, driven by replies.
 - [read-ahead](read-ahead.md): Prefetches for sequential readers, confirmed at each request.
 - [transport-costs](transport-costs.md): Faster page checksums, when the network thread pays, and why fewer copies and allocations did not.
-- [paced-writes](paced-writes.md): Sending large writes in parts, which did not lower the p99.
+- [paced-writes](paced-writes.md): Sending large writes in parts, without a clear gain.
 - [third-vote](third-vote.md): How long a write waits for its third vote, and the round that replaces it.
 - [node-footprint](node-footprint.md): CPU time and memory of a lightly loaded node.
 

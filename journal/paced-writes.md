@@ -3,7 +3,7 @@
 ## Problem
 
 In [the skeleton](../experiments/roofline), sending a large write 128 KiB at a time lowered the p99 of small writes from 6.7 to 3.8 ms at 297 MB/s.
-We built the same for the product. **It did not lower the p99, so it is not in the product.** `experiments/paced-writes.patch` (on bb4b44ca) has the code and its tests.
+We built the same for the product. **Its effect on the p99 is a loss or within the noise, so it is not in the product.** `experiments/paced-writes.patch` (on bb4b44ca) has the code and its tests.
 
 ## Design
 
@@ -34,6 +34,23 @@ The first series ran before two changes of the store. One of them stopped loggin
 
 The median rises with the number of parts. Our explanation, which we did not verify: each part with whole blocks takes two syncs on each member, and the product
 saturated at 330 to 445 MB/s, where the skeleton reaches 635. At 300 MB/s its tail is then a standing queue, to which parts only add, and not single bursts.
+
+The second series ran on b07b99ed, with those changes, at 240 MB/s:
+
+| Parts | Next part follows | p50 | p90 | p99 | Median of the periods' p99 | p99 of large writes |
+| --- | --- | --- | --- | --- | --- | --- |
+| **None** | | 1.44, 1.51 | 2.7, 2.9 | 5.0, 8.1 | 4.7, 5.4 | 11, 14 |
+| 128 KiB | The certificate | 1.49, 1.51 | 2.5, 2.6 | 5.5, 8.4 | 4.4, 7.0 | 23, 28 |
+| 256 KiB, at most 4 | The certificate | 1.42, 1.44 | 2.5, 2.3 | 7.9, 4.3 | 7.2, 3.4 | 18, 17 |
+| The same | The second vote | 1.43, 1.47 | 2.5, 2.5 | 7.8, 5.2 | 5.6, 4.5 | 16, 16 |
+
+Parts no longer raise the median, and every paced p90 is lower, by 7 to 21%. But the p99 follows something else: wherever it exceeds 7 ms, 75 to 80% of the slowest writes
+had waited over 6 ms for their third vote. So one member paused, with or without pacing.
+
+## What to try next
+
+1. Find those pauses of single nodes. They hide any gain of pacing.
+2. Then compare parts of 256 KiB in longer runs. The patch has 128 KiB; set `MIN_PART_BYTES` to four blocks, `MAX_PART_COUNT` to 4 and `MAX_PACING_TIME` to 16 ms, and adapt its tests.
 
 ## The write's CPU time
 
