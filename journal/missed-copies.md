@@ -36,6 +36,8 @@ A log line for each miss showed that all arose in the last half second of the fi
 | Two members had credits, and the third refused the accept because credits relied on its partner's grant of rows | 16 real misses in one of three runs with nodes of 512 MiB | When a majority has the payload, that member is asked once more, in the space of a repair |
 
 A member whose remaining slots are all retained for write-back (R15) refuses that second request too. In the simulator that needed a node within 10% of its capacity.
+The test of the second fix first passed only because the partners returned their borrowed slots a few milliseconds before that request. It now delivers the request after their return.
+Nodes of 1,000 to 2,000 slots did not remove the race: while a repair is expected, the limits borrow more than the slots between the two classes.
 
 ## What remains
 

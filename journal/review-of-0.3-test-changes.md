@@ -95,3 +95,22 @@ A second independent model-run review read the changes to existing tests after 2
 | Doubled attach epochs; the limit of a message in the RPC tests; the isolated leader in `keeps_write_in_flight_during_resolution_without_witnesses_and_restore` | As strict: each follows a changed rule, and keeps its assertions | |
 | Four scripts of late writes | No longer expected failures. Each checks what holds under its condition | |
 | `late_and_dropped_writes.py --no-resend --silent-host` | Weaker, and left so: it runs only with `--id`, because the bare name is a condition | |
+
+## Changes after a5b70e8f
+
+A third independent model-run review read these. No test was deleted, and no seed was changed.
+
+| Test | Verdict | Correction |
+| --- | --- | --- |
+| `refuses_new_blocks_while_full_member_without_replacement_is_down` | This expected failure got other node sizes, without a stated reason | The former sizes, with which it still fails as expected |
+| The rolling upgrade | Stricter: the gateway is reloaded in each phase, a start is not repeated, and the next version's method must not be served before the finalization | |
+| The catalog's limit; the journal's recovery; the machine's description | As strict, or stricter: bytes replace the count of entries, and the warning is checked | |
+| The two multi-attach takeovers | Unchanged, with a shared setup | |
+
+That review changed three tests itself, so these changes are not independently reviewed:
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `ends_displaced_and_overlapping_claims_of_killed_guests_with_one_unlock` | Its successor expects that the first unlock keeps the volume open, and that the second admits the next guest | Its rule [permitted a deletion under an idle reader](idle-guests-by-bare-name.md#review), and was reverted |
+| The final recovery of the guest schedules | A second unlock, only if the first lifted a restriction and left an overlapping claim | The same |
+| `misses_no_copy_on_member_whose_last_slots_are_credits_of_another_client` | The repeated vote must be sent, and is held until the member has 4 slots for repairs. Sizes and assertions are unchanged | It depended on [a race](missed-copies.md#misses-while-a-cluster-fills), whose other outcome is a stated limit |

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use qblock_client::{Client, ErrorKind, Volume};
-use qblock_protocol::message::block::{Accept, AcceptMode};
+use qblock_protocol::message::block::{Accept, AcceptMode, Admission};
 use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::control::{AdminCommand, Setting, VolumeCommand};
 use qblock_protocol::timeouts::{MAX_RETRY_DELAY, MIN_SPACE_TIMEOUT};
@@ -307,8 +307,25 @@ fn misses_no_copy_on_member_whose_last_slots_are_credits_of_another_client() {
         let rule = cluster.network().add_rule(RuleAction::Hold, |it| it.is_from("second"));
         let node = cluster.get_node("node-2").unwrap();
         let block_count = u64::from(node.store().count_available_slots(SpaceClass::NewBlock)) + 4;
+        let is_repeated_vote = |accept: &Accept| {
+            (accept.admission, accept.mode) == (Admission::Repair, AcceptMode::Limited)
+        };
+        let accepts = record_requests::<Accept>(cluster);
+        let vote_rule = cluster.network().add_rule(RuleAction::Hold, move |message| {
+            message.decode_request().as_ref().is_some_and(is_repeated_vote)
+        });
+        // A repair cannot take the slots that pending limits borrow (R15), until the partners return them.
+        let deliver_repeated_vote = timeout(Duration::from_millis(500), async {
+            while !accepts.borrow().iter().any(|(_, accept)| is_repeated_vote(accept))
+                || node.store().count_available_slots(SpaceClass::Repair) < 4
+            {
+                sleep(Duration::from_millis(1)).await;
+            }
+            cluster.network().remove_rule(vote_rule);
+        });
 
-        write_data(&volume, 20 * STRIPE, block_count * BLOCK, 2).await;
+        let write = write_data(&volume, 20 * STRIPE, block_count * BLOCK, 2);
+        join(write, deliver_repeated_vote).await.1.expect("node-2 is asked again and has 4 slots");
         cluster.network().remove_rule(rule);
         cluster.wait_until_healed().await;
 
