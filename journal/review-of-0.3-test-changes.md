@@ -98,7 +98,7 @@ A second independent model-run review read the changes to existing tests after 2
 
 ## Changes after a5b70e8f
 
-A third independent model-run review read these. No test was deleted, and no seed was changed.
+A third independent model-run review read these, and ran no mutant or script. No test was deleted, and no seed was changed.
 
 | Test | Verdict | Correction |
 | --- | --- | --- |
@@ -106,6 +106,10 @@ A third independent model-run review read these. No test was deleted, and no see
 | The rolling upgrade | Stricter: the gateway is reloaded in each phase, a start is not repeated, and the next version's method must not be served before the finalization | |
 | The catalog's limit; the journal's recovery; the machine's description | As strict, or stricter: bytes replace the count of entries, and the warning is checked | |
 | The two multi-attach takeovers | Unchanged, with a shared setup | |
+| `refuses_waiting_writes_after_takeover_whose_fence_is_delayed` | Stricter: the fence is delayed for 4.5 s instead of 3 s, because its mutant had survived | |
+| Four mutants of R9, W2 and W3 | As strict: each names another test, and the former tests remain | |
+| The mutant `flatten.concurrent-snapshot` | Weaker, and left so: it removes two checks, so no test shows that `check_attachment` alone is needed | |
+| `growth_leaves_groups_on_first_nodes.py` | Its wait was changed after a failure under load. It now fails unless the groups are within 20% of the mean after the same 60 s, which is stricter. It no longer writes during the moves, which it had done only by chance | |
 
 That review changed three tests itself, so these changes are not independently reviewed:
 
