@@ -27,7 +27,13 @@ The futures, locks and queues that such a path would remove are about 2% togethe
 
 ## Changes
 
-Their gains are at most the shares above. They were not measured again.
+Their gains are at most the shares above, and neither was measured alone. On an idle machine with six nodes of 1 GiB, a build with both and the
+[fewer position reports](position-reports.md) could not be told from f4faf087, which has none of them. That build was based on the earlier 9f29351e, so it lacked the gains of the store and the transport in f4faf087.
+
+| Three runs | p99 at about 177 MB/s, ms | At about 294 MB/s | CPU, s/GB |
+| --- | --- | --- | --- |
+| f4faf087 | 5.2, 5.3, 5.5 | 9.0, 9.0, 8.2 | 22.9, 22.4, 22.3 |
+| With the changes | 5.2, 5.0, 5.1 | 8.8, 7.4, 9.5 | 22.5, 22.8, 22.3 |
 
 **The runtime position** usually changes only in the low bytes of its sequence. If the new record differs from the file in one aligned word, that is one store to a shared mapping, which a kill cannot tear.
 Any other change remains a `pwrite`. A separate field for the sequence would never need the system call, but an earlier release would read an outdated position from that file.
