@@ -250,3 +250,11 @@ A read got `NameReused`, which the checker did not allow. The product was right.
 The checker allowed this refusal on a restarted gateway if the volume that had the name at the request's start had a predecessor. Here that volume was
 itself the predecessor. The checker now accepts any other volume of the name. A test in `schedule/errors.rs` has the scenario, and shows that the
 refusal is still not allowed before the reuse, or on a gateway that has kept running.
+
+## Unconfirmed findings
+
+Seed 2000000326 failed once with `StaleClaim { state: Displaced }` on a development build near 1d0ffe17. It passed on ba706529 and six other builds, and its log was not kept.
+
+`experiments/reloads-in-guest-schedules.patch` adds random reloads to the guest schedules. With it, two of about 2,300 seeds failed, neither with a reload in its minimal steps.
+Seed 3000000800 showed a stale overwrite after a controller rebuild, and 3000000010 needed a second unlock. [The first cause is fixed and has a directed test, and the second is now the rule](idle-guests-by-bare-name.md).
+Neither seed was run again, so the patch is not merged.
