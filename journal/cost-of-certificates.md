@@ -2,6 +2,7 @@
 
 With [certificates](certificates.md), a decision needs three votes, or two with stored positions. Two series compare 0.2.0 (965defd) with commits that have them.
 Those commits contain other changes too, so the series do not isolate the certificates.
+Both used nodes of 2 GiB. [Later measurements](node-size-and-host-cache.md) found disk stalls at that size, which probably explain the inconclusive results, and repeat the comparison with 1 GiB.
 
 ## Method
 
