@@ -67,6 +67,29 @@ Keeping the old revision instead is wrong: a witness that was replaced and liste
 
 A machine still waits if it fails within about 2 s of getting its first or two new witnesses, or of a replacement that directly follows another change of its entry. That is not unavoidable: the leader could await the node's word before each change, and the first list could apply only after it.
 
+## Two members restored to their last second
+
+A write with three votes stores no position. Until the next report, the third member therefore holds the write without evidence against the other two. By reading, it confirms both after a restore.
+The simulator showed it: with three nodes, a read from the two restored members returned the previous value, although the third had answered both starts.
+A first version of that test passed, because the reader's resolution still reached the third member.
+
+| Option | Verdict |
+| --- | --- |
+| Commit marks carry the positions | A journal record per write. It also retires both members, so the group needs a rebuild although one member has everything |
+| Readers await the third member if both voters have rebooted | Every user of a quorum needs the flag, and something must still clear it |
+| Adopt the partner's pending and last 16,384 logged keys, as after an upgrade | Misses a committed write on a partner that has kept running |
+| Adopt all differing digest buckets after every reboot | One node that was down for an hour would list its whole index before it votes |
+| **The same, unless the group's other member has run since before the end of this node's log** | Only two stops in one group cause a listing. No cost per write |
+
+Only the last was built. Three details came from its tests or from reading:
+
+- A start that is killed during its adoption has stored the other restored member's new boot, which then looks uninterrupted. A flag in the journal makes the next start skip nothing.
+- A partner that was itself restored can hold a block that the others have discarded and purged. The node adopts only from a boot that fits its stored position.
+- After a power loss, no member had been compared yet, so each refused `ReadCopy` and pending records were skipped. The adopting node has compared the source, and reads the copy unverified.
+
+After a power loss of all, the buckets with writes in flight differ, each a 64th of a group. If one member had also been down for long, all three list most of its groups before their first vote.
+That delay was not measured on a large node. Promises and floors are not adopted: a promise matters only to a proposer that still runs, and its connection shows the lost position.
+
 ## Seed 340058282
 
 It was reported as "a removed and restored node lacks a record", possibly an error of the check. Its trace shows the old rule's ordinary failure:

@@ -59,6 +59,7 @@ impl Node {
         let start = async {
             membership::record_boot(&replica, &recovery).await?;
             membership::check_position_files(&replica, &recovery).await?;
+            membership::prepare_adoption(&replica);
             subsystems.heartbeats.map_observer.start().await;
             replica.entries.restore_layer_overwrites().await;
             Ok(replica.store.wait_for_state_space().await?)

@@ -26,7 +26,7 @@ pub enum CallError {
 
 impl CallError {
     /// Returns whether the node runs an earlier build, during a rolling upgrade.
-    pub(crate) fn is_unknown_method(&self) -> bool {
+    pub fn is_unknown_method(&self) -> bool {
         matches!(self, Self::Rpc(RpcError::Refused(Refusal::UnknownMethod { .. })))
     }
 }

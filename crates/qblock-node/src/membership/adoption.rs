@@ -1,7 +1,8 @@
-//! A node whose votes had no certificates takes its partners' latest records before it votes (R9).
+//! A node whose log can lack votes that no stored position shows takes its partners' newer records
+//! before it votes (R9).
 //!
-//! If all processes stopped directly after a write with two copies, no stored position shows that one
-//! member has since lost it. That member and the third would then be a majority without the write.
+//! No position covers a decision with three votes before the next report, or any vote of format 3 or
+//! earlier. If two members have lost such a decision, they would be a majority without it.
 //!
 //! The node has cast no vote in the group since its start, so an adoption equals a write-back that
 //! arrived before its stop. It obeys the fences that the node had then, not those that it merged since.
@@ -9,104 +10,166 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{TryStreamExt, stream};
-use qblock_protocol::Method;
-use qblock_protocol::message::block::ReadCopy;
-use qblock_protocol::message::change::{ListRecentEntries, RecentEntries};
+use qblock_protocol::message::block::VoteError;
+use qblock_protocol::message::change::{
+    DifferentEntries, ListDifferentEntries, ListRecentEntries, ReadUnverifiedCopy, RecentEntries,
+};
 use qblock_protocol::message::repair::Entry;
+use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
-    AttachEpoch, BlockKey, BlockState, ClusterState, Content, GroupEntry, GroupId, Member,
-    PageMask, PayloadStatus, RecordKind, VolumeId, guard,
+    AttachEpoch, BlockKey, BlockState, Content, GroupEntry, GroupEpoch, GroupId, Member, Method,
+    NodeId, PayloadStatus, RecordKind, VolumeId, guard,
 };
 use qblock_quorum::CallError;
-use qblock_store::{AcceptKind, Reservation, Scope, SpaceClass};
+use qblock_store::{AcceptKind, Reservation, SpaceClass};
 
 use super::CALL_ATTEMPT_COUNT;
-use crate::entries::{LISTING_PAGE_SIZE, MUTATIONS_PER_COMMIT};
+use super::metadata::MetadataChange;
+use super::positions::is_same_boot;
+use crate::entries::{LISTING_PAGE_SIZE, MUTATIONS_PER_COMMIT, is_floor_ballot};
 use crate::replica::Replica;
 
+/// Number of groups in one request. The digests of each take up to 640 bytes.
+const REQUEST_GROUP_COUNT: usize = 256;
 const CONCURRENT_ADOPTION_COUNT: usize = 16;
 
-pub(super) struct PartnerUnavailable;
-
-/// The fences and groups that this start has recovered.
+/// What this start has recovered.
 #[derive(Default)]
 pub(crate) struct BootEntries {
     fences: BTreeMap<VolumeId, AttachEpoch>,
     groups: BTreeMap<GroupId, GroupEntry>,
+    /// Empty if an earlier start has stored positions without completing its adoption.
+    positions: BTreeMap<NodeId, Witness>,
+    /// The partners whose process has run since before the end of the recovered log. Such a partner
+    /// has every decision with three votes that the log lacks.
+    uninterrupted_partners: BTreeSet<Member>,
 }
 
-impl BootEntries {
-    /// Call it before the node merges any state from another process.
-    pub(super) fn from_state(state: &ClusterState) -> Self {
-        Self {
-            fences: state.iter_volumes().map(|it| (it.volume_id, it.attach_epoch)).collect(),
-            groups: state.iter_groups().map(|(group_id, &group)| (group_id, group)).collect(),
-        }
-    }
+/// Makes an unconfirmed start adopt, and every later one until a confirmation. Call it before the node
+/// stores a position or merges any state from another process.
+pub(crate) fn prepare_adoption(replica: &Replica) {
+    let positions = if replica.journal.metadata().has_uncertified_votes {
+        guard!("R9.interrupted-adoption", BTreeMap::new(), else collect_positions(replica))
+    } else if !replica.identity.is_confirmed() && guard!("R9.adoption-after-reboot") {
+        replica.journal.append_metadata(MetadataChange::SetUncertifiedVotes(true));
+        collect_positions(replica)
+    } else {
+        return;
+    };
+    let state = replica.cluster.state();
+    replica.identity.boot_entries.replace(BootEntries {
+        fences: state.iter_volumes().map(|it| (it.volume_id, it.attach_epoch)).collect(),
+        groups: state.iter_groups().map(|(group_id, &group)| (group_id, group)).collect(),
+        positions,
+        uninterrupted_partners: BTreeSet::new(),
+    });
+}
+
+fn collect_positions(replica: &Replica) -> BTreeMap<NodeId, Witness> {
+    let metadata = replica.journal.metadata();
+    metadata.positions.iter().map(|(&node_id, stored)| (node_id, stored.witness)).collect()
 }
 
 /// Returns the entry of `key`'s group if both this node and `partner` are voters in it.
-fn find_shared_group(replica: &Replica, partner: Member, key: BlockKey) -> Option<GroupEntry> {
+pub(super) fn find_shared_group(
+    replica: &Replica,
+    partner: Member,
+    key: BlockKey,
+) -> Option<GroupEntry> {
     let member = replica.identity.get_member()?;
     let group = *replica.cluster.state().get_group(replica.voter.compute_group_id(key))?;
     (group.is_voter(member) && group.is_voter(partner)).then_some(group)
 }
 
-/// A record that no stored position covers is pending, or at the end of the recovered log.
-pub(super) async fn handle_list_recent_entries(
-    replica: &Replica,
-    ListRecentEntries { sender, after }: ListRecentEntries,
-) -> RecentEntries {
-    let mut keys = replica.store.recovered_keys().to_vec();
-    replica.entries.visit_entries(&Scope::Pending, |key, _| keys.push(key)).await;
-    keys.retain(|&key| Some(key) > after);
-    keys.sort();
-    keys.dedup();
-    let entries: Vec<_> = (keys.into_iter())
-        .filter(|&key| find_shared_group(replica, sender, key).is_some())
-        .filter_map(|key| Some((key, replica.store.get_state(key)?)))
-        .filter(|(_, state)| state.record.kind != RecordKind::Absent)
-        .take(LISTING_PAGE_SIZE)
-        .collect();
-    let keys = entries.iter().map(|&(key, _)| key);
-    let update = replica.cluster.state().select_entries(
-        BTreeSet::from_iter(keys.clone().map(|key| replica.voter.compute_group_id(key))),
-        BTreeSet::from_iter(keys.clone().map(|key| key.volume_id)),
-    );
-    if let Some(sequence) = keys.map(|key| replica.store.get_block_sequence(key)).max() {
-        replica.log.wait_for_sequence(sequence).await;
+/// Does nothing unless the node has uncertified votes, and has yet to adopt from `partner`, whose
+/// present boot this node must have compared.
+pub(super) async fn adopt_entries(replica: &Replica, partner: Witness) -> Result<(), CallError> {
+    {
+        let mut boot = replica.identity.boot_entries.borrow_mut();
+        let recovered = boot.positions.get(&partner.member.node_id);
+        if recovered.is_some_and(|&recovered| is_same_boot(recovered, partner)) {
+            boot.uninterrupted_partners.insert(partner.member);
+        }
     }
-    RecentEntries { entries, update }
+    let result = match adopt_different_entries(replica, partner).await {
+        Err(error) if error.is_unknown_method() => {
+            adopt_recent_entries(replica, partner.member).await
+        }
+        result => result,
+    };
+    result.inspect_err(|error| {
+        tracing::warn!(partner = ?partner.member, %error, "cannot adopt the records of a partner");
+    })
 }
 
-/// Does nothing unless the node has uncertified votes, and has yet to adopt from `partner`.
-pub(super) async fn adopt_recent_entries(
-    replica: &Replica,
-    partner: Member,
-) -> Result<(), PartnerUnavailable> {
-    let mut after = None;
-    while let Some(sender) = replica.identity.get_member()
-        && guard!("R9.adoption")
+fn is_adopting(replica: &Replica, partner: Member) -> bool {
+    guard!("R9.adoption")
         && replica.journal.metadata().has_uncertified_votes
         && !replica.identity.is_compared(partner)
+}
+
+/// Returns whether `partner` can be the only member that has a decision of the group. A member that
+/// is not in the recovered map has joined from this node, which was voting by then.
+fn needs_adoption(replica: &Replica, partner: Member, group_id: GroupId) -> bool {
+    let boot = replica.identity.boot_entries.borrow();
+    let is_other_holder = |member: &Member| {
+        *member != partner
+            && boot.uninterrupted_partners.contains(member)
+            && guard!("R9.uninterrupted-partner")
+    };
+    boot.groups.get(&group_id).is_some_and(|group| {
+        group.iter_participants().any(|member| member == partner)
+            && !group.members.iter().any(is_other_holder)
+    })
+}
+
+async fn adopt_different_entries(replica: &Replica, partner: Witness) -> Result<(), CallError> {
+    if !is_adopting(replica, partner.member) {
+        return Ok(());
+    }
+    let is_needed = |group_id: &GroupId| needs_adoption(replica, partner.member, *group_id);
+    let local_ids = Vec::from_iter(replica.groups.borrow().iter().map(|(group_id, _)| group_id));
+    let mut group_ids = Vec::from_iter(local_ids.into_iter().filter(is_needed));
+    let mut after = None;
+    while !group_ids.is_empty() && is_adopting(replica, partner.member) {
+        let groups = group_ids.iter().take(REQUEST_GROUP_COUNT).map(|&group_id| {
+            let digests = replica.store.get_bucket_digests(group_id);
+            let digest_count = digests.iter().rposition(|&it| it != 0).map_or(0, |index| index + 1);
+            (group_id, digests[..digest_count].to_vec())
+        });
+        let request = ListDifferentEntries {
+            boot_id: partner.position.boot_id,
+            known_revision: replica.cluster.state().revision(),
+            groups: groups.collect(),
+            after,
+        };
+        let reply = call_partner(replica, partner.member, &request).await?;
+        let DifferentEntries { entries, completed_group_count, next, update } =
+            reply.ok_or(CallError::Refused(VoteError::Abstained))?;
+        replica.cluster.merge_state(update);
+        store_entries(replica, partner.member, entries).await?;
+        group_ids.drain(..request.groups.len().min(completed_group_count as usize));
+        after = next.filter(|_| group_ids.first().is_some_and(is_needed));
+        group_ids.retain(is_needed);
+    }
+    Ok(())
+}
+
+async fn adopt_recent_entries(replica: &Replica, partner: Member) -> Result<(), CallError> {
+    let mut after = None;
+    while let Some(sender) = replica.identity.get_member()
+        && is_adopting(replica, partner)
     {
         let request = ListRecentEntries { sender, after };
         let RecentEntries { entries, update } = call_partner(replica, partner, &request).await?;
         let groups = BTreeMap::from_iter(update.groups.iter().copied());
         replica.cluster.merge_state(update);
-        let adoptions = entries.iter().filter_map(|&(key, state)| {
-            let (group_id, boot) =
-                (replica.voter.compute_group_id(key), replica.identity.boot_entries.borrow());
-            // A later member has joined from this node, which was voting by then.
-            boot.groups.get(&group_id)?.iter_participants().find(|&it| it == partner)?;
-            let group = groups.get(&group_id)?;
-            let fence = boot.fences.get(&key.volume_id).copied().unwrap_or_default();
-            Some(Ok(Adoption { replica, partner, group, fence, key, state }))
-        });
-        stream::iter(adoptions)
-            .try_for_each_concurrent(CONCURRENT_ADOPTION_COUNT, Adoption::store_entry)
-            .await?;
         after = entries.get(LISTING_PAGE_SIZE - 1).map(|&(key, _)| key);
+        let entries = entries.into_iter().filter_map(|(key, state)| {
+            let group = groups.get(&replica.voter.compute_group_id(key))?;
+            Some((Entry { key, state, committed_predecessor: None }, group.epoch))
+        });
+        store_entries(replica, partner, entries).await?;
         if after.is_none() {
             break;
         }
@@ -114,72 +177,90 @@ pub(super) async fn adopt_recent_entries(
     Ok(())
 }
 
+async fn store_entries(
+    replica: &Replica,
+    partner: Member,
+    entries: impl IntoIterator<Item = (Entry, GroupEpoch)>,
+) -> Result<(), CallError> {
+    let adoptions = (entries.into_iter())
+        .map(|(entry, group_epoch)| Ok(Adoption { replica, partner, group_epoch, entry }));
+    stream::iter(adoptions)
+        .try_for_each_concurrent(CONCURRENT_ADOPTION_COUNT, Adoption::store_entry)
+        .await
+}
+
 /// The reply waits for `partner`'s disk, so each attempt has `call_timeout`, not `reply_timeout`.
 async fn call_partner<M: Method>(
     replica: &Replica,
     partner: Member,
     request: &M,
-) -> Result<M::Reply, PartnerUnavailable> {
-    for _ in 0..CALL_ATTEMPT_COUNT {
+) -> Result<M::Reply, CallError> {
+    for _ in 1..CALL_ATTEMPT_COUNT {
         match replica.cluster.call_node(partner.node_id, request).await {
-            Ok(reply) => return Ok(reply),
             Err(CallError::TimedOut(_)) => {}
-            Err(_) => break,
+            result => return result,
         }
     }
-    tracing::warn!(?partner, "cannot adopt the recent records of an unavailable partner");
-    Err(PartnerUnavailable)
+    replica.cluster.call_node(partner.node_id, request).await
 }
 
 struct Adoption<'a> {
     replica: &'a Replica,
     partner: Member,
-    /// The group's entry on `partner` when it reported `state`.
-    group: &'a GroupEntry,
-    fence: AttachEpoch,
-    key: BlockKey,
-    state: BlockState,
+    /// The group's epoch on `partner` when it reported `entry`.
+    group_epoch: GroupEpoch,
+    entry: Entry,
 }
 
 impl Adoption<'_> {
     fn is_permitted(&self) -> bool {
-        let Self { replica, partner, group, fence, key, state } = *self;
-        let local = replica.entries.get_block_state(key);
-        local.ballot < state.ballot
-            && (state.is_committed || local.check_ballot(state.ballot, fence).is_ok())
-            && find_shared_group(replica, partner, key).is_some_and(|own| own.epoch == group.epoch)
-            && !replica.identity.may_vote(group)
+        let Self { replica, partner, group_epoch, entry: Entry { key, state, .. } } = *self;
+        replica.entries.get_block_state(key).ballot < state.ballot
+            && needs_adoption(replica, partner, replica.voter.compute_group_id(key))
+            && find_shared_group(replica, partner, key).is_some_and(|group| {
+                group.epoch == group_epoch && !replica.identity.may_vote(&group)
+            })
             && replica.entries.is_reachable(key)
     }
 
-    /// Skips a record for which this node has no space, or `partner` no intact payload.
-    async fn store_entry(self) -> Result<(), PartnerUnavailable> {
-        let Self { replica, partner, key, state, .. } = self;
+    /// Returns whether the entry is pending under a ballot that the node could accept before its stop.
+    fn is_pending_record_acceptable(&self) -> bool {
+        let Self { replica, entry: Entry { key, state, .. }, .. } = *self;
+        let fence = replica.identity.boot_entries.borrow().fences.get(&key.volume_id).copied();
+        let local = replica.entries.get_block_state(key);
+        guard!("R9.adoption-of-pending-record")
+            && !state.is_committed
+            && !is_floor_ballot(state.ballot)
+            && local.check_ballot(state.ballot, fence.unwrap_or_default()).is_ok()
+    }
+
+    /// Skips a pending record for which this node has no space, or `partner` no intact payload.
+    async fn store_entry(self) -> Result<(), CallError> {
+        let Self { replica, partner, entry: Entry { key, state, .. }, .. } = self;
         let (store, BlockState { ballot, record, .. }) = (&replica.store, state);
         if !self.is_permitted() {
             return Ok(());
         }
-        let (mut content, mut slot) = (Content::Omitted, Reservation::default());
-        if !state.is_committed
-            && (record.kind, state.payload_status) == (RecordKind::Payload, PayloadStatus::Present)
+        let (mut content, mut slot) = (None, Reservation::default());
+        if record.kind != RecordKind::Payload || store.has_payload(key, record.version) {
+            content = Some(Content::Omitted);
+        } else if state.payload_status == PayloadStatus::Present
+            && self.is_pending_record_acceptable()
         {
-            let request = ReadCopy { key, version: record.version, pages: PageMask::ALL };
+            // A partner that has rebooted too does not know yet that this node has compared its log.
+            let request = ReadUnverifiedCopy { key, version: record.version };
             let block = call_partner(replica, partner, &request).await?;
-            let Some(block) = block.filter(|block| block.verify(key).is_ok()) else {
-                return Ok(());
-            };
+            content = block.filter(|block| block.verify(key).is_ok()).map(Content::Block);
             let class =
                 if store.has_slot(key) { SpaceClass::Overwrite } else { SpaceClass::Repair };
-            content = Content::Block(block);
             slot = store.reserve(class, 1).await.unwrap_or_default();
         }
-        replica.log.wait_for_space(MUTATIONS_PER_COMMIT, 0).await;
+        replica.log.wait_for_space(MUTATIONS_PER_COMMIT + 1, 0).await;
         if !self.is_permitted() {
             return Ok(());
         }
-        if state.is_committed {
-            replica.entries.repair_entry(&Entry { key, state, committed_predecessor: None });
-        } else if record.kind == RecordKind::Tombstone || content != Content::Omitted {
+        replica.entries.repair_entry(&self.entry);
+        if let Some(content) = content.filter(|_| self.is_pending_record_acceptable()) {
             store.accept_as(AcceptKind::Replicated, key, ballot, record, &content, &mut slot).ok();
         }
         Ok(())

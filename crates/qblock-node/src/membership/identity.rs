@@ -6,7 +6,6 @@ use qblock_protocol::{Member, guard};
 use qblock_rpc::ServerConnection;
 use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
 
-use super::adoption::BootEntries;
 use super::metadata::{MetadataChange, Registration};
 use super::uncompared_reboot::restore_uncompared_reboot;
 use crate::NodeError;
@@ -53,9 +52,6 @@ pub(crate) async fn check_first_map(replica: &Replica) -> Result<(), NodeError> 
 /// Durably records this start, and the need for a new incarnation unless the disk is intact.
 pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Result<(), StoreFailed> {
     let identity = &replica.identity;
-    if replica.journal.metadata().has_uncertified_votes {
-        identity.boot_entries.replace(BootEntries::from_state(&replica.cluster.state()));
-    }
     restore_uncompared_reboot(replica);
     let previous_boot = replica.journal.metadata().boots.last().copied().unwrap_or_default();
     identity.boot.set(LogPosition {

@@ -21,8 +21,8 @@ pub(crate) struct Metadata {
     pub(crate) positions: BTreeMap<NodeId, StoredPosition>,
     /// Changes whose outcome the controllers may not have recorded.
     pub(crate) decisions: BTreeMap<GroupId, Decision>,
-    /// Set if the log can have cast votes whose positions no other node has stored. A partner's reply
-    /// then counts only after the node has adopted its latest records.
+    /// Set from a conversion or a reboot until the confirmation: the log can have lost votes whose
+    /// positions no other node has stored. A partner's reply then counts only after an adoption.
     pub(crate) has_uncertified_votes: bool,
     /// Set before witnesses may confirm a start, until every partner has compared it or a later one.
     #[serde(default, skip_serializing_if = "is_default")]

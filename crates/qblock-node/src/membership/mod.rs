@@ -1,6 +1,7 @@
 //! The node's incarnation, and the detection of a rolled-back or duplicated disk (R9).
 
 mod adoption;
+mod adoption_source;
 mod config;
 mod confirmation;
 mod history;
@@ -23,7 +24,7 @@ use qblock_rpc::Router;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-pub(crate) use self::adoption::BootEntries;
+pub(crate) use self::adoption::{BootEntries, prepare_adoption};
 pub use self::config::MembershipConfig;
 pub(crate) use self::confirmation::{
     check_position_files, confirm_for_operator, handle_leader_state, report_confirmation,
@@ -64,7 +65,8 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(async move |session: Rc<Session>, request| {
             identity::handle_hello(&owner, &session.connection, request).await
         })
-        .route(bind_handler(replica, adoption::handle_list_recent_entries))
+        .route(bind_handler(replica, adoption_source::handle_list_different_entries))
+        .route(bind_handler(replica, adoption_source::handle_list_recent_entries))
         .route(bind_handler(replica, positions::handle_store_positions))
         .route(bind_handler(replica, positions::handle_report_position))
         .route(bind_handler(replica, source_positions::handle_fetch_position))

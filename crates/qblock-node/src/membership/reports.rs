@@ -15,7 +15,7 @@ use qblock_protocol::{Member, NodeId, Revision, guard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::adoption::adopt_recent_entries;
+use super::adoption::adopt_entries;
 use super::confirmation::update_confirmation;
 use super::identity::check_witness;
 use super::positions::{create_report, is_same_boot, store_report};
@@ -145,8 +145,11 @@ pub(crate) async fn report_position(replica: &Replica, holder_id: NodeId) -> Opt
     if !is_member() || !is_stored || holder.node_id != holder_id {
         return None;
     }
-    store_report(replica, &report);
-    adopt_recent_entries(replica, holder).await.ok()?;
+    // A holder that was rolled back can have records that its partners have since purged.
+    let is_holder_intact = is_same_boot(store_report(replica, &report).witness, report.witness);
+    if is_holder_intact || !guard!("R9.adoption-from-compared-partner") {
+        adopt_entries(replica, report.witness).await.ok()?;
+    }
     is_member().then(|| {
         replica.identity.handle_event(IdentityEvent::Compared(holder, stored));
         update_confirmation(replica);

@@ -27,7 +27,7 @@ pub(crate) use self::listing::{
 };
 pub(crate) use self::payload::PayloadRepairer;
 pub(crate) use self::scrub::{ScrubCursor, run_scrub};
-pub(crate) use self::source::cast_member_vote;
+pub(crate) use self::source::{cast_member_vote, create_update};
 use crate::replica::Replica;
 use crate::route::bind_handler;
 

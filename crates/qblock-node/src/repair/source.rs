@@ -121,18 +121,16 @@ pub(crate) async fn cast_member_vote(replica: &Replica, scope: VoteScope) -> Opt
     (replica.identity.get_member() == member).then_some(vote)
 }
 
-/// Adds the refused groups, whose epochs can rise by a decision that has no revision yet.
-fn create_update(
+/// Adds `group_ids`, whose epochs can rise by a decision that has no revision yet.
+pub(crate) fn create_update(
     replica: &Replica,
     known_revision: Revision,
-    refused_ids: BTreeSet<GroupId>,
+    group_ids: BTreeSet<GroupId>,
 ) -> StateUpdate {
     let state = replica.cluster.state();
     let mut update = state.create_update(known_revision);
     update.groups.extend(
-        refused_ids
-            .into_iter()
-            .filter_map(|group_id| Some((group_id, *state.get_group(group_id)?))),
+        group_ids.into_iter().filter_map(|group_id| Some((group_id, *state.get_group(group_id)?))),
     );
     update
 }

@@ -5,10 +5,11 @@ use serde::{Deserialize, Serialize};
 use super::block::Vote;
 use super::control::SpaceReport;
 use super::demand::{describe_block_fetch, describe_unverified_read};
+use super::repair::Entry;
 use super::session::Witness;
 use crate::{
     AttachEpoch, Ballot, BlockKey, BlockState, ChangeOutcome, GroupEpoch, GroupId, Member, Pages,
-    ReplicaSetChange, StateUpdate, Version, define_methods,
+    ReplicaSetChange, Revision, StateUpdate, Version, define_methods,
 };
 
 define_methods! {
@@ -21,10 +22,35 @@ define_methods! {
     257: CollectCopies => Result<(), String>, [Admin];
     258: ReadUnverifiedCopy => Option<Pages>, [Node], describe_unverified_read;
     259: ListRecentEntries => RecentEntries, [Node];
+    260: ListDifferentEntries => Option<DifferentEntries>, [Node];
 }
 
-/// Sent by a restarted node before it votes. Lists the entries in its groups that are pending on the
-/// receiver, or were at the end of the receiver's log at its start (R9). The reply is no vote.
+/// Sent by a rebooted node before it votes. Lists the receiver's entries in the digest buckets that
+/// differ from the sender's (R9). The reply is no vote, and `None` if the start with `boot_id` is over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDifferentEntries {
+    pub boot_id: u32,
+    pub known_revision: Revision,
+    /// The sender's bucket digests. Omitted ones are 0, as those of an empty bucket.
+    pub groups: Vec<(GroupId, Vec<u64>)>,
+    /// The listing of the first group starts above this key.
+    pub after: Option<BlockKey>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DifferentEntries {
+    /// Durable entries, each with the epoch of its group on the receiver.
+    pub entries: Vec<(Entry, GroupEpoch)>,
+    /// Number of the request's leading groups whose listing is complete.
+    pub completed_group_count: u32,
+    /// The `after` of the next group.
+    pub next: Option<BlockKey>,
+    /// The receiver's state above `known_revision`, and its entries for the groups of `entries`.
+    pub update: StateUpdate,
+}
+
+/// Replaces [`ListDifferentEntries`] if one side lacks that method. Lists the entries in the sender's
+/// groups that are pending on the receiver, or were at the end of the receiver's log at its start.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListRecentEntries {
     pub sender: Member,

@@ -10,20 +10,20 @@ use futures::future::join;
 use qblock_client::ClientConfig;
 use qblock_client::admin::{Health, NodeState};
 use qblock_protocol::message::block::{Accept, Commit, Prepare};
-use qblock_protocol::message::change::{ListRecentEntries, VoteOnChanges};
+use qblock_protocol::message::change::{ListDifferentEntries, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, Heartbeat, RegisterNode};
 use qblock_protocol::message::position::{ConfirmStart, ReportPosition, StorePositions};
 use qblock_protocol::message::repair::{CompareDigests, ReportMissed};
 use qblock_protocol::message::session::{LogPosition, PushState, Witness};
-use qblock_protocol::{Method, NodeId};
+use qblock_protocol::{GroupId, Method, NodeId};
 use qblock_quorum::WitnessPolicy;
 use qblock_sim::{Cluster, ClusterOptions, MachineImage, Message, RuleAction, RuleId};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
     GROUP_ID, OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles,
-    drain_node, drop_requests, get_first_page, kill_controllers, list_states, read_block,
-    sum_counters, wait_until_member, wait_until_true, write_block,
+    discard_block, drain_node, drop_requests, get_first_page, kill_controllers, list_states,
+    read_block, sum_counters, wait_until_member, wait_until_true, write_block,
 };
 
 /// Longer than the interval of the background reports.
@@ -644,6 +644,164 @@ fn detects_two_restores_over_write_with_three_votes_from_third_member_alone() {
     }
 }
 
+/// Restores two members to before a write with three votes, which no report has followed. Returns
+/// the members with that write's value.
+async fn restore_two_members(cluster: &Cluster, has_commit_marks: bool) -> Members {
+    let members = write_first_value(cluster).await;
+    let holder_image = cluster.take_machine_image(&members.holder);
+    drop_all_requests::<ReportPosition>(cluster);
+    if !has_commit_marks {
+        drop_all_requests::<Commit>(cluster);
+    }
+    let value = write_block(cluster, 0).await;
+    wait_until_true(|| list_states(cluster, &members.third)[0].is_committed == has_commit_marks)
+        .await;
+    // The writer has the positions of the votes.
+    [WRITER, READER].iter().for_each(|name| cluster.kill_process(name));
+    cluster.restore_machine(&members.subject, &members.image);
+    cluster.restore_machine(&members.holder, &holder_image);
+    cluster.network().remove_faults();
+    prevent_repair_and_resolution(cluster);
+    Members { value, ..members }
+}
+
+/// Leaves the adoption as the only way in which a node receives a partner's record.
+fn prevent_repair_and_resolution(cluster: &Cluster) {
+    cluster.network().add_rule(RuleAction::Drop, |message| {
+        message.is_request::<CompareDigests>()
+            || message.is_request::<ReportMissed>()
+            || (message.is_request::<Prepare>() && message.sender.starts_with("node"))
+    });
+}
+
+async fn assert_restored_members_return_value(cluster: &Rc<Cluster>, members: &Members) {
+    start_processes_except(cluster, &[WRITER, READER]);
+    let names = [&members.subject, &members.holder];
+    wait_until_true(|| names.iter().all(|name| is_voting(cluster, name))).await;
+    cluster.network().add_partition(&[READER], &[&members.third]);
+    cluster.start_process(READER);
+    assert_eq!(read_block(cluster, READER, 0).await, members.value);
+    assert_eq!(sum_counters(cluster, "detected_rollbacks"), 0);
+}
+
+#[test]
+fn keeps_write_of_last_second_after_two_restores_while_third_member_answers() {
+    for (node_count, reboots_third) in [(3, false), (3, true), (9, false), (9, true)] {
+        for has_commit_marks in [true, false] {
+            Cluster::run(create_options(node_count), async |cluster| {
+                let members = restore_two_members(&cluster, has_commit_marks).await;
+                if reboots_third {
+                    cluster.reboot_machine(&members.third);
+                }
+
+                assert_restored_members_return_value(&cluster, &members).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn keeps_write_of_last_second_after_two_restores_and_kills_during_adoption() {
+    Cluster::run(create_options(3), async |cluster| {
+        let members = restore_two_members(&cluster, true).await;
+        let (subject, holder, third) = (&members.subject, &members.holder, members.third.clone());
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<ListDifferentEntries>() && message.is_to(&third)
+        });
+        start_processes_except(&cluster, &[WRITER, READER]);
+        sleep(REPORT_PERIOD).await;
+
+        // The subject has now stored the boot of the holder, which lacks the write too.
+        cluster.kill_process(subject);
+        cluster.network().remove_rule(rule_id);
+        let holder_name = holder.clone();
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<ListDifferentEntries>() && message.is_from(&holder_name)
+        });
+        cluster.start_process(subject);
+
+        wait_until_true(|| is_voting(&cluster, subject)).await;
+        let get_version = |name| list_states(&cluster, name)[0].record.version;
+        assert_eq!(get_version(subject), get_version(&members.third));
+    });
+}
+
+#[test]
+fn votes_after_reboot_without_adopting_missed_writes_while_partners_keep_running() {
+    Cluster::run(create_options(3), async |cluster| {
+        let Members { subject, .. } = write_first_value(&cluster).await;
+        cluster.reboot_machine(&subject);
+        write_block(&cluster, 1).await;
+        prevent_repair_and_resolution(&cluster);
+        // Both partners then reply to the report before either lists its entries.
+        let is_listing = Message::is_request::<ListDifferentEntries>;
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, is_listing);
+
+        cluster.start_process(&subject);
+        sleep(Duration::from_secs(1)).await;
+        cluster.network().remove_rule(rule_id);
+
+        wait_until_true(|| is_voting(&cluster, &subject)).await;
+        assert_eq!(list_states(&cluster, &subject).len(), 1);
+    });
+}
+
+#[test]
+fn adopts_several_pages_of_several_groups_after_power_loss() {
+    const BLOCK_COUNT: u64 = 2500;
+    let options =
+        ClusterOptions { group_count: 3, node_slot_counts: vec![4000; 3], ..create_options(3) };
+    Cluster::run(options, async |cluster| {
+        let Members { subject, holder, .. } = write_first_value(&cluster).await;
+        cluster.kill_process(&subject);
+        for block_index in 1..BLOCK_COUNT {
+            write_block(&cluster, block_index).await;
+        }
+        cut_all_power(&cluster);
+        prevent_repair_and_resolution(&cluster);
+
+        start_processes_except(&cluster, &[]);
+
+        wait_until_true(|| is_voting(&cluster, &subject)).await;
+        let collect_ballots = |name| {
+            let node = cluster.get_node(name).unwrap();
+            let entries = (0..3).flat_map(|index| node.list_entries(GroupId::new(index)));
+            BTreeSet::from_iter(entries.map(|(key, state)| (key, state.ballot)))
+        };
+        let (expected, actual) = (collect_ballots(&holder), collect_ballots(&subject));
+        assert_eq!(expected.len() as u64, BLOCK_COUNT);
+        assert!(actual == expected, "difference={:?}", &expected ^ &actual);
+    });
+}
+
+#[test]
+fn adopts_no_purged_block_from_restored_partner() {
+    let options = ClusterOptions {
+        configure_node: |config, _| config.membership.purge_interval = Duration::from_secs(1),
+        ..create_options(3)
+    };
+    Cluster::run(options, async |cluster| {
+        let Members { subject, holder, third, image, .. } = write_first_value(&cluster).await;
+        discard_block(&cluster, VOLUME, 0).await;
+        let names = [&subject, &holder, &third];
+        wait_until_true(|| names.iter().all(|name| list_states(&cluster, name).is_empty())).await;
+        cut_all_power(&cluster);
+        cluster.restore_machine(&subject, &image);
+        // The subject then learns the group's epoch, but not of its rollback.
+        let subject_name = subject.clone();
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<ReportPosition>() && message.is_from(&subject_name)
+        });
+        start_processes_except(&cluster, &[&holder, &third]);
+        sleep(REPORT_PERIOD).await;
+
+        start_processes_except(&cluster, &[]);
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(list_states(&cluster, &holder), []);
+    });
+}
+
 #[test]
 fn reports_write_only_to_witnesses_and_members_of_its_group() {
     Cluster::run(ClusterOptions { group_count: 256, ..create_options(12) }, async |cluster| {
@@ -866,22 +1024,19 @@ async fn lose_uncertified_vote(cluster: &Cluster, members: &Members) {
     timeout(Duration::from_millis(100), write_with_two_votes(cluster, members)).await.unwrap_err();
     cut_all_power(cluster);
     cluster.restore_machine(&members.subject, &image);
-    // Only the adoption can then copy the record.
-    cluster.network().add_rule(RuleAction::Drop, |message| {
-        message.is_request::<CompareDigests>()
-            || message.is_request::<ReportMissed>()
-            || message.is_request::<Prepare>()
-    });
+    prevent_repair_and_resolution(cluster);
 }
 
 #[test]
 fn votes_after_uncertified_votes_only_once_it_has_adopted_from_both_partners() {
     Cluster::run(create_options(3), async |cluster| {
         let members = write_first_value(&cluster).await;
+        let get_version = |name| list_states(&cluster, name)[0].record.version;
+        let first_version = get_version(&members.third);
         lose_uncertified_vote(&cluster, &members).await;
         start_processes_except(&cluster, &[&members.holder]);
         assert_node_waits(&cluster, &members.subject).await;
-        let is_listing = Message::is_request::<ListRecentEntries>;
+        let is_listing = Message::is_request::<ListDifferentEntries>;
         let rule_id = cluster.network().add_rule(RuleAction::Hold, is_listing);
         cluster.start_process(&members.holder);
         sleep(Duration::from_secs(4)).await;
@@ -890,9 +1045,8 @@ fn votes_after_uncertified_votes_only_once_it_has_adopted_from_both_partners() {
         cluster.network().remove_rule(rule_id);
 
         wait_until_true(|| is_voting(&cluster, &members.subject)).await;
-        let get_version = |name| list_states(&cluster, name)[0].record.version;
         assert_eq!(get_version(&members.subject), get_version(&members.holder));
-        assert!(get_version(&members.subject) > get_version(&members.third));
+        assert!(get_version(&members.subject) > first_version);
         // The next start needs no adoption.
         sleep(REPORT_PERIOD).await;
         cluster.network().add_rule(RuleAction::Drop, is_listing);

@@ -77,6 +77,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
     change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
+    change: ListDifferentEntries;
     position: StorePositions, ReportPosition, ConfirmStart, FetchPosition;
     position: StoreOnLeader, RecordPosition, CheckReboot, StoreOnWitnesses;
     relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;
