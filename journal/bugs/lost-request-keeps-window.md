@@ -10,11 +10,9 @@ After that, the third member accepted the tombstone, the nodes resolved and purg
 
 It was not reproduced with real processes. TCP loses no single frame of an open connection, the windows are larger, and periodic purges are an hour apart instead of 500 ms.
 
-**Fix.** While a call is queued, the connection's timeout check also expires the requests that have made no progress for three times that call's timeout, whatever the call's age.
+**First fix.** While a call was queued, the timeout check also expired the requests that had made no progress for three times that call's timeout. The stall still lasted 15 to 20 s.
 
-**Rejected without a trial.** Expiry after one timeout. It would send the queued calls to a silent node just before their own timeout, which restarts it and delays the connection's close.
+**Rule.** A request's timeout does not depend on its caller. A cancelled call loses its callback, and stays in the connection's table while it holds or awaits a window.
+The factor of three is deleted. A node that is silent for 5 s now also loses a connection whose calls were all cancelled.
 
-**Cost.** This stall still lasts 15 to 20 s. A node that is silent for 15 s while every call is cancelled early receives another window of requests.
-
-**Test.** `frees_windows_of_lost_requests_while_epoch_changes_cancel_calls` in `crates/qblock-sim/tests/findings.rs`. Without the fix it fails with the seed's error.
-`repeats_lost_requests_after_call_timeout_while_epoch_changes_cancel_calls` is an expected failure for the remaining stall.
+**Test.** `repeats_lost_requests_after_call_timeout_while_epoch_changes_cancel_calls` in `crates/qblock-sim/tests/findings.rs`, with the mutant `flow.cancelled-call-keeps-timeout`.

@@ -20,7 +20,8 @@ pub struct CallId(pub(crate) u64);
 pub(crate) type ReplyCallback = Box<dyn FnOnce(Result<Frame<Segments>, RpcError>)>;
 
 pub(crate) struct PendingCall {
-    pub callback: ReplyCallback,
+    /// `None` once the call is cancelled.
+    pub callback: Option<ReplyCallback>,
     /// `None` if the request has no demand.
     pub flow: Option<(DemandKind, VolumeId)>,
     pub start_time: Instant,

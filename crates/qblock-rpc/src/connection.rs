@@ -30,9 +30,6 @@ use crate::{Frame, FrameKind, Link, MAX_MESSAGE_BYTES, Network, PeerIdentity, Rp
 
 /// A call fails with [`RpcError::QueueFull`] while at least this much is waiting to be sent.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// A sent request expires after this multiple of a queued call's timeout, regardless of that call's
-/// age. Otherwise a lost request keeps its windows while each call is cancelled before its timeout.
-const EXPIRY_TIMEOUT_FACTOR: u32 = 3;
 
 /// A connection to a server. Clones share it; it closes when all clones and [`Call`]s are dropped.
 ///
@@ -118,8 +115,9 @@ impl Connection {
     }
 
     /// Drops the callback of a call that has not ended. Withdraws only a read that is still waiting.
+    /// Any other request with a demand keeps its timeout, which frees its windows if it is lost.
     pub fn cancel_call(&self, CallId(call_id): CallId) {
-        let callback = self.borrow_state().remove_call(call_id);
+        let callback = self.borrow_state().cancel_call(call_id);
         // It can own this connection.
         drop(callback);
     }
@@ -316,7 +314,8 @@ impl State {
     ) {
         let (call_id, now) = (frame.call_id, Instant::now());
         let flow = demand.as_ref().map(|demand| (demand.kind, demand.volume_id));
-        self.calls.insert(call_id, PendingCall { callback, flow, start_time: now, timeout });
+        let call = PendingCall { callback: Some(callback), flow, start_time: now, timeout };
+        self.calls.insert(call_id, call);
         if let Some(deadline) = now.checked_add(timeout)
             && self.timeout_check_time.is_none_or(|time| deadline < time)
         {
@@ -333,14 +332,24 @@ impl State {
         }
     }
 
-    /// Ends a call that has no reply. Returns `None` if it has already ended.
+    fn cancel_call(&mut self, call_id: u64) -> Option<ReplyCallback> {
+        let call = self.calls.get_mut(&call_id)?;
+        let needs_windows = matches!(call.flow, Some((DemandKind::Write, _)))
+            || self.scheduler.is_in_flight(call_id);
+        if needs_windows && guard!("flow.cancelled-call-keeps-timeout") {
+            return call.callback.take();
+        }
+        self.remove_call(call_id)
+    }
+
+    /// Ends a call that has no reply. Returns `None` if it has already ended or was cancelled.
     fn remove_call(&mut self, call_id: u64) -> Option<ReplyCallback> {
         let call = self.calls.remove(&call_id)?;
         if let Some((DemandKind::Read, volume_id)) = call.flow {
             self.scheduler.withdraw_request(call_id, volume_id);
             self.perform_actions();
         }
-        Some(call.callback)
+        call.callback
     }
 
     fn fail_call(&mut self, call_id: u64, error: RpcError) {
@@ -373,7 +382,8 @@ impl State {
             self.scheduler.last_progress_time = Some(self.last_reply_time);
         }
         if self.scheduler.is_in_flight(call_id)
-            && (guard!("flow.release-window-of-ended-call") || self.calls.contains_key(&call_id))
+            && (guard!("flow.release-window-of-ended-call")
+                || self.calls.get(&call_id).is_some_and(|call| call.callback.is_some()))
         {
             let feedback = (frame.kind == FrameKind::Reply)
                 .then(|| Feedback::take_trailer(&mut frame.body))
@@ -381,7 +391,7 @@ impl State {
             self.scheduler.handle_reply(call_id, feedback, self.last_reply_time);
             self.perform_actions();
         }
-        self.calls.remove(&call_id).map(|call| call.callback)
+        self.calls.remove(&call_id)?.callback
     }
 
     fn get_transfer_time(&self) -> Option<Instant> {
@@ -421,11 +431,9 @@ impl State {
             } else if self.timeout_check_time.is_none_or(|time| deadline < time) {
                 self.timeout_check_time = Some(deadline);
             }
-            // The call may wait for the window of a lost request whose caller has left.
+            // The call may wait for the window of a lost request whose own call has timed out in the queue.
             if flow.is_some() && now >= start_time + timeout {
                 flow_timeout = flow_timeout.min(timeout);
-            } else if flow.is_some() && !self.scheduler.is_in_flight(call_id) {
-                flow_timeout = flow_timeout.min(timeout.saturating_mul(EXPIRY_TIMEOUT_FACTOR));
             }
         }
         if !is_silent && flow_timeout < Duration::MAX {

@@ -10,7 +10,7 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
 use qblock_protocol::message::session::PushState;
-use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
+use qblock_protocol::timeouts::CALL_TIMEOUT;
 use qblock_protocol::{GroupId, PayloadStatus};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId, wait_until};
 use qblock_store::{DropEvidence, SpaceUsage};
@@ -336,15 +336,6 @@ fn measure_discard_after_lost_requests() -> Duration {
 }
 
 #[test]
-fn frees_windows_of_lost_requests_while_epoch_changes_cancel_calls() {
-    let duration = measure_discard_after_lost_requests();
-
-    assert!(duration < QUORUM_TIMEOUT, "duration={duration:?}");
-}
-
-/// An open bug: see `journal/bugs/lost-request-keeps-window.md`.
-#[test]
-#[should_panic(expected = "the lost requests have kept their windows")]
 fn repeats_lost_requests_after_call_timeout_while_epoch_changes_cancel_calls() {
     let duration = measure_discard_after_lost_requests();
 
