@@ -66,7 +66,7 @@ enum ScenarioName {
     LargeWriter,
     /// Light volumes at saturation while one node is slow, and then another is also silent
     SlowAndSilent,
-    /// The longest write when one node is paused, and when one is killed
+    /// The longest write when one node is paused, alone and with all controllers, and when it is killed
     NodeFailure,
     /// Ten times the load that the cluster can serve, through 240 connections to one gateway
     ExcessLoad,
@@ -184,7 +184,7 @@ impl Scenario<'_> {
         let [light_phase, heavy_phase] = [light_load, SATURATION]
             .map(|load| Phase { duration: 2 * half_duration, ..self.to_phase(load) });
         let (light_report, heavy_report) = run_with_slow_node(&self.nodes[0], || {
-            run_with_signal(&self.nodes[1], Signal::STOP, half_duration, || {
+            run_with_signal(&self.nodes[1..2], Signal::STOP, half_duration, || {
                 run_concurrently(
                     || Ok(light.run_phase(light_phase)?),
                     || Ok(heavy.run_phase(heavy_phase)?),
@@ -205,13 +205,21 @@ impl Scenario<'_> {
         let mut generator = self.fill_volumes("bench", 8, 0.5, &self.gateways[..1])?;
         let phase = self.to_phase((BLOCK_WRITES, Pacing::ClosedLoop { depth: 128 }));
         // A pause must outlast the timeouts of the calls that it delays.
-        for (name, signal, duration) in [
-            ("healthy", Signal::CONT, phase.duration),
-            ("paused", Signal::STOP, 2 * phase.duration),
-            ("killed", Signal::KILL, phase.duration),
+        let node = self.nodes[..1].to_vec();
+        let with_controllers =
+            [node.clone(), self.cluster.list_processes(Role::Controller)?].concat();
+        for (name, processes, signal, duration) in [
+            ("healthy", &node, Signal::CONT, phase.duration),
+            ("paused", &node, Signal::STOP, 2 * phase.duration),
+            ("paused_with_controllers", &with_controllers, Signal::STOP, 2 * phase.duration),
+            ("killed", &node, Signal::KILL, phase.duration),
         ] {
             self.commands.wait_until_idle(IDLE_TIMEOUT)?;
-            let report = run_with_signal(&self.nodes[0], signal, phase.duration / 5, || {
+            if signal != Signal::CONT {
+                // A node that has just resumed counts as slow, so writers would wait for its copies.
+                generator.run_phase(phase)?;
+            }
+            let report = run_with_signal(processes, signal, phase.duration / 5, || {
                 Ok(generator.run_phase(Phase { duration, ..phase })?)
             })?;
             self.add_figure(&format!("{name}_longest_write_ms"), report.get_longest_write_ms());
@@ -385,17 +393,18 @@ fn run_with_slow_node<T: Send>(
     })
 }
 
-/// Sends `signal` to `node` at `delay` after the start of `task`, and SIGCONT after its end.
+/// Sends `signal` to `processes` at `delay` after the start of `task`, and SIGCONT after its end.
 fn run_with_signal<T: Send>(
-    node: &LocalProcess,
+    processes: &[LocalProcess],
     signal: Signal,
     delay: Duration,
     task: impl FnOnce() -> Result<T> + Send,
 ) -> Result<T> {
+    let send_signal = |signal| processes.iter().try_for_each(|process| process.send_signal(signal));
     let result = run_concurrently(task, || {
         thread::sleep(delay);
-        node.send_signal(signal)
+        send_signal(signal)
     });
-    node.send_signal(Signal::CONT)?;
+    send_signal(Signal::CONT)?;
     Ok(result?.0)
 }
