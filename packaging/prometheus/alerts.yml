@@ -112,6 +112,24 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: New volumes and snapshots will soon be refused. See `qblock status`.
+      - alert: QblockScheduleOverdue
+        expr: qblock_schedule_overdue_volumes > 0 and qblock_schedule_paused == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Schedule {{ $labels.schedule }} has missed two periods of {{ $value }} volumes. Check the scheduler.
+      - alert: QblockSchedulePaused
+        expr: qblock_schedule_paused == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Schedule {{ $labels.schedule }} creates no snapshots, for lack of space. See `qblock status`.
+      - alert: QblockMirrorLag
+        expr: qblock_mirror_lag_seconds > 3 * qblock_mirror_interval_seconds
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The mirror of pool {{ $labels.pool }} is {{ $value | humanizeDuration }} behind. See `qblock mirror status`.
       - alert: QblockCertificateExpiring
         expr: qblock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

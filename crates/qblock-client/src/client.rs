@@ -160,7 +160,8 @@ impl Client {
             tracing::warn!(%error, "listing the cached catalog");
         }
         let (mut names, state) = (Vec::new(), self.cluster().state());
-        let entries = state.iter_volumes().filter(|entry| !entry.is_deleting());
+        let entries =
+            state.iter_volumes().filter(|entry| !entry.is_deleting() && entry.trash.is_none());
         for entry in entries.filter(|entry| !entry.is_incomplete && !state.is_volume_omitted(entry))
         {
             names.push(entry.name.clone());

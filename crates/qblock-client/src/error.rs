@@ -120,6 +120,7 @@ impl VolumeError {
             | Self::Reverted { .. }
             | Self::Refused(
                 ControlError::VolumeInUse { .. }
+                | ControlError::VolumeReceiving { .. }
                 | ControlError::AccessRefused(_)
                 | ControlError::PermissionDenied { .. },
             ) => ErrorKind::NotPermitted,

@@ -58,6 +58,6 @@ pub use error::{ErrorKind, VolumeError};
 pub use export_name::ExportName;
 pub use handle::RequestStamp;
 pub use qblock_protocol::LatencyHistogram;
-pub use read::{ChangeExtent, Extent, Segment};
+pub use read::{ChangeExtent, DifferenceBase, Extent, Segment};
 pub use saved_client::SavedClient;
 pub use volume::{ExportDescription, MAX_REQUEST_BYTES, SavedVolume, Volume};

@@ -37,7 +37,7 @@ impl Client {
         self.open_within_timeout(&ExportName::parse(export_name)?, OpenOptions::default()).await
     }
 
-    /// Like [`Self::open_volume`], but also opens a volume whose import is unfinished.
+    /// Like [`Self::open_volume`], but also opens a volume whose import or receive is unfinished.
     pub async fn open_incomplete_volume(&self, name: &str) -> Result<Volume, VolumeError> {
         let options = OpenOptions { allows_incomplete: true, ..OpenOptions::default() };
         self.open_within_timeout(&ExportName::parse(name)?, options).await
@@ -235,6 +235,9 @@ impl Client {
         })?;
         if entry.is_incomplete && !options.allows_incomplete {
             return Err(ControlError::VolumeIncomplete { name: volume_name.clone() }.into());
+        }
+        if entry.receive.is_some() && snapshot_name.is_none() && !options.allows_incomplete {
+            return Err(ControlError::VolumeReceiving { name: volume_name.clone() }.into());
         }
         match *attachment_id {
             Some(attachment_id) if guard!("W1.handshake-checks-id") => {

@@ -347,7 +347,10 @@ impl Volume {
             && (self.handle.is_reconnecting || self.initial_revert_revision < entry.revert_revision)
             && guard!("W3.reverted-claim-reads-nothing")
         {
-            return Err(VolumeError::Reverted { name: entry.name.clone() });
+            return Err(match entry.trash {
+                Some(_) => QuorumError::NotFound(entry.volume_id).into(),
+                None => VolumeError::Reverted { name: entry.name.clone() },
+            });
         }
         Ok(())
     }

@@ -121,6 +121,7 @@ fn reaches_only_layers_that_a_snapshot_or_the_head_can_see() {
         layer_id: layer(id),
         size_bytes: 0,
         created_unix_seconds: 0,
+        ..Snapshot::default()
     };
     let mut volume = VolumeEntry {
         head_layer_id: layer(4),

@@ -16,6 +16,7 @@ fn create_volume(revision: u64, snapshots: impl IntoIterator<Item = (u32, u8)>) 
         layer_id: LayerId::new(layer_id),
         size_bytes: 1,
         created_unix_seconds: 1,
+        ..Snapshot::default()
     });
     let revision = Revision::new(revision);
     VolumeEntry { revision, snapshots: snapshots.collect(), ..VolumeEntry::default() }

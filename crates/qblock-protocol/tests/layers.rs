@@ -22,7 +22,13 @@ fn list_volumes() -> Vec<VolumeEntry> {
                 volume.branches.insert(sealed_id.next(), LayerId::new(base));
             }
             let (name, size_bytes, created_unix_seconds) = Default::default();
-            let snapshot = Snapshot { name, layer_id: sealed_id, size_bytes, created_unix_seconds };
+            let snapshot = Snapshot {
+                name,
+                layer_id: sealed_id,
+                size_bytes,
+                created_unix_seconds,
+                ..Snapshot::default()
+            };
             volume.snapshots.extend(is_snapshot.then_some(snapshot));
             volumes.push(volume);
         }

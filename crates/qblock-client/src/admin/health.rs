@@ -113,10 +113,12 @@ fn explain_fullness(status: &Status, state: &ClusterState) -> Option<String> {
     let has_stopped_member =
         status.nodes.iter().any(|node| !node.state.is_running() && node.group_count > 0);
     let first_step = if has_stopped_member { "start or replace the stopped nodes, " } else { "" };
+    let has_trash = status.protection.trash_volume_count > 0;
+    let purge_step = if has_trash { "run `qblock trash purge`, " } else { "" };
     Some(format!(
         "new blocks are refused, because no other node has free space and table rows for copies from \
-         these full nodes: {}; {first_step}delete volumes or snapshots, discard data that no snapshot \
-         shares, raise quotas or add nodes",
+         these full nodes: {}; {first_step}{purge_step}delete volumes or snapshots, discard data that no \
+         snapshot shares, raise quotas or add nodes",
         format_node_names(blocked_nodes)?
     ))
 }

@@ -13,10 +13,13 @@ mod fsck;
 mod health;
 mod locate;
 mod losses;
+mod mirrors;
 mod push;
 mod rebuild;
+mod schedules;
 mod snapshot_usage;
 mod status;
+mod trash;
 mod upgrade;
 mod usage;
 
@@ -29,10 +32,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, ControlError, ControlReply, FetchLatestState, ListPools,
-    ListProcesses, NodeCommand, OpenTarget, PoolStatus, ProcessStatus, VolumeCommand,
+    ListProcesses, NodeCommand, OpenTarget, PoolStatus, ProcessStatus, ProtectionCommand,
+    VolumeCommand,
 };
 use qblock_protocol::{
-    BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, VolumeEntry, VolumeId,
+    BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, StateUpdate, VolumeEntry, VolumeId,
 };
 use qblock_quorum::{Cluster, ControllersUnavailable};
 use qblock_rpc::{Connection, Refusal, RpcError};
@@ -45,9 +49,13 @@ pub use self::fsck::{BlockCounts, CopyChecker, FsckReport, GroupCheck};
 pub use self::health::Health;
 pub use self::locate::{BlockLocation, CopyLocation};
 pub use self::losses::{DoubtfulRange, LossReport};
+pub use self::mirrors::{MirrorStatus, ReplicaStatus, summarize_mirrors, summarize_replicas};
 pub use self::rebuild::{AffectedVolume, LostGroup, RebuildError, RebuildOptions, RebuildReport};
+pub use self::schedules::ScheduleStatus;
 use self::snapshot_usage::RetainedBytesCache;
-pub use self::status::{CatalogSize, NodeState, NodeSummary, Status};
+pub use self::status::{CatalogSize, NodeState, NodeSummary, ProtectionStatus, Status};
+use self::trash::TrashUsageCache;
+pub use self::trash::{PoolSummary, TrashedVolume, list_trashed_volumes};
 pub use self::usage::{UsageReport, UsageSummary};
 use crate::VolumeError;
 use crate::announcement::{close_lost_announcements, list_announced_clients};
@@ -145,11 +153,12 @@ pub enum AdminError {
 pub struct Admin {
     cluster: Rc<Cluster>,
     retained_bytes: Rc<RefCell<RetainedBytesCache>>,
+    trash_usage: Rc<RefCell<TrashUsageCache>>,
 }
 
 impl Admin {
     pub fn new(cluster: Rc<Cluster>) -> Self {
-        Self { cluster, retained_bytes: Rc::default() }
+        Self { cluster, retained_bytes: Rc::default(), trash_usage: Rc::default() }
     }
 
     pub fn cluster(&self) -> &Rc<Cluster> {
@@ -194,7 +203,8 @@ impl Admin {
             if !needs_fence && !changes_fence(&request.command) {
                 if request.command.records_deletion_intent() {
                     self.wait_for_deletion(&request, volume_id, &update).await?;
-                } else {
+                }
+                if needs_push(&request.command, &update) {
                     self.push_change(&request.command, update, volume_id).await?;
                 }
                 return Ok(reply);
@@ -226,6 +236,11 @@ impl Admin {
     /// client withdraws its announcement only after its report, so the controllers must be asked later.
     /// An unlock instead ends the announcements of disconnected clients.
     async fn check_announcements(&self, command: &AdminCommand) -> Result<(), AdminError> {
+        if let AdminCommand::Protection { volume_id, command } = command
+            && command.needs_closed_head()
+        {
+            return self.check_no_announcement(*volume_id, OpenTarget::Head).await;
+        }
         let AdminCommand::Volume { name, command } = command else { return Ok(()) };
         let target = match command {
             VolumeCommand::Delete { is_forced: false } => OpenTarget::Snapshot,
@@ -243,12 +258,21 @@ impl Admin {
             close_lost_announcements(&self.cluster, volume_id).await;
             return Ok(());
         }
+        self.check_no_announcement(volume_id, target).await
+    }
+
+    async fn check_no_announcement(
+        &self,
+        volume_id: VolumeId,
+        target: OpenTarget,
+    ) -> Result<(), AdminError> {
         let client_names =
             Vec::from_iter(list_announced_clients(&self.cluster, volume_id, target).await);
         if client_names.is_empty() {
             return Ok(());
         }
-        Err(ControlError::VolumeOpen { name: name.clone(), client_names }.into())
+        let name = self.cluster.state().get_volume(volume_id).map(|volume| volume.name.clone());
+        Err(ControlError::VolumeOpen { name: name.unwrap_or_default(), client_names }.into())
     }
 
     pub async fn create_volume(
@@ -293,6 +317,16 @@ impl Admin {
         let request = FetchLatestState { known_revision: self.cluster.state().revision() };
         self.cluster.merge_signed_state(self.query_leader(&request).await?);
         Ok(())
+    }
+
+    /// Like [`Self::merge_leader_state`]. Returns `false` if the leader has abandoned the cached state, as
+    /// after a restore, which then never becomes current.
+    pub async fn follow_leader_state(&self) -> Result<bool, AdminError> {
+        let known_revision = self.cluster.state().revision();
+        let update = self.query_leader(&FetchLatestState { known_revision }).await?;
+        let StateUpdate { revision, history_id, .. } = update.decode();
+        self.cluster.merge_signed_state(update);
+        Ok(revision >= known_revision && !self.cluster.state().is_other_history(history_id))
     }
 
     async fn fetch_leader_state(&self) -> Result<(), AdminError> {
@@ -384,8 +418,22 @@ fn changes_fence(command: &AdminCommand) -> bool {
                 | VolumeCommand::Detach { is_forced: true, .. }
                 | VolumeCommand::Resize { .. },
             ..
+        } | AdminCommand::Protection {
+            command: ProtectionCommand::BeginReceive { revert_layer_id: Some(_), .. },
+            ..
         }
     )
+}
+
+/// Returns whether `command`, with the result `update`, has made a change that no deletion intent covers.
+fn needs_push(command: &AdminCommand, update: &StateUpdate) -> bool {
+    match command {
+        AdminCommand::Volume { command: VolumeCommand::Delete { .. }, .. } => {
+            update.volumes.iter().any(|volume| volume.trash.is_some())
+        }
+        AdminCommand::Protection { command: ProtectionCommand::FinishReceive { .. }, .. } => true,
+        _ => !command.records_deletion_intent(),
+    }
 }
 
 fn is_forced_revert(command: &AdminCommand) -> bool {

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteHeader};
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{
-    AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE,
+    AttachEpoch, BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE,
     REPLICA_COUNT, StripeIndex, VolumeEntry, compute_group_id, guard,
 };
 use qblock_quorum::{CallError, QuorumError, ReadTarget, VoterPosition, WitnessPolicy};
@@ -22,6 +22,7 @@ use qblock_rpc::RpcError;
 use tokio::time::{Instant, timeout_at};
 
 use super::Reader;
+use crate::block_range::get_block_offset;
 
 /// Bounds the time and memory of one listing of a volume with losses.
 const MAX_LOSS_STRIPES: u32 = 1 << 16;
@@ -43,8 +44,20 @@ impl Candidates {
         })
     }
 
+    /// Lists the candidates as byte ranges that ascend, and neither overlap nor are adjacent.
+    pub fn list_ranges(&self) -> Vec<Range<u64>> {
+        let mut ranges = Vec::<Range<u64>>::new();
+        for offset in self.iter_stripes().flatten().map(get_block_offset) {
+            match ranges.last_mut() {
+                Some(last) if last.end == offset => last.end += BLOCK_BYTES as u64,
+                _ => ranges.push(offset..offset + BLOCK_BYTES as u64),
+            }
+        }
+        ranges
+    }
+
     /// Adds the blocks in the losses of `volume`, of which no member need have a record (R21).
-    fn add_losses(&mut self, volume: &VolumeEntry, start_index: u32) {
+    pub(super) fn add_losses(&mut self, volume: &VolumeEntry, start_index: u32) {
         if !volume.losses.is_empty() {
             let end_index = self.end_index.min(start_index.saturating_add(MAX_LOSS_STRIPES));
             let masks = ((start_index..end_index).map(StripeIndex::new))
@@ -171,7 +184,8 @@ impl Listing<'_> {
         let cluster = &reader.context.cluster;
         let volume = reader.context.get_volume(reader.volume_id)?;
         let top_layer_id = reader.target.find_top_layer(&volume)?;
-        if let Some(layer_id) = self.base_layer_id {
+        if let Some(layer_id) = self.base_layer_id.filter(|&id| id != ListStripes::PARENT_LAYER_ID)
+        {
             ReadTarget::Snapshot(layer_id).find_top_layer(&volume)?;
         }
         let is_unclean = volume.is_chain_unclean(top_layer_id);

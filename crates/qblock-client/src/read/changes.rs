@@ -6,11 +6,11 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use qblock_protocol::{BLOCK_BYTES, LayerId, STRIPE_BYTES, Snapshot, VolumeEntry, guard};
+use qblock_protocol::{LayerId, STRIPE_BYTES, Snapshot, VolumeEntry, guard};
 use qblock_quorum::{QuorumError, ReadTarget, WitnessPolicy};
 
 use super::Reader;
-use crate::block_range::{get_block_offset, get_touched_indexes};
+use crate::block_range::get_touched_indexes;
 
 /// A nonempty byte range, and whether it was written or discarded between two snapshots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +32,7 @@ pub(crate) fn iter_earlier_snapshots(
     volume: &VolumeEntry,
     target: ReadTarget,
 ) -> impl Iterator<Item = &Snapshot> {
-    volume.snapshots.iter().filter(
+    volume.iter_listed_snapshots().filter(
         move |snapshot| matches!(target, ReadTarget::Snapshot(layer_id) if snapshot.layer_id < layer_id),
     )
 }
@@ -87,13 +87,7 @@ impl Reader<'_> {
         let candidates = self
             .list_volume(stripe_indexes.clone(), Some(base_layer_id), WitnessPolicy::IfResponsive)
             .await?;
-        let mut changed_ranges = Vec::<Range<u64>>::new();
-        for offset in candidates.iter_stripes().flatten().map(get_block_offset) {
-            match changed_ranges.last_mut() {
-                Some(last) if last.end == offset => last.end += BLOCK_BYTES as u64,
-                _ => changed_ranges.push(offset..offset + BLOCK_BYTES as u64),
-            }
-        }
+        let changed_ranges = candidates.list_ranges();
         let get_offset = |stripe_index| u64::from(stripe_index) * STRIPE_BYTES as u64;
         let listed_range = get_offset(stripe_indexes.start)..get_offset(candidates.end_index);
         Ok(ChangeList { base_layer_id, listed_range, changed_ranges })

@@ -1,6 +1,6 @@
 //! The read path: byte ranges (`segments`), parents (`chain`), one volume's layers (`layers`),
 //! cached payload (`cache`, `coalescing`, `copies`), read-ahead (`read_ahead`, `prefetch`) and
-//! allocation (`candidates`, `extents`, `changes`).
+//! allocation (`candidates`, `extents`, `changes`, `differences`).
 
 mod cache;
 mod candidates;
@@ -8,6 +8,7 @@ mod chain;
 mod changes;
 mod coalescing;
 mod copies;
+mod differences;
 mod extents;
 mod layers;
 mod listing_limit;
@@ -27,6 +28,7 @@ pub(crate) use self::cache::ReadCache;
 pub(crate) use self::candidates::Candidates;
 pub use self::changes::ChangeExtent;
 pub(crate) use self::changes::{ChangeList, iter_earlier_snapshots};
+pub use self::differences::DifferenceBase;
 pub use self::extents::Extent;
 pub(crate) use self::listing_limit::ListingLimit;
 pub(crate) use self::prefetch::PrefetchAccess;

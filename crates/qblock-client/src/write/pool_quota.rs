@@ -56,19 +56,24 @@ impl VolumeState {
     /// Fails if the volume's pool is full according to the latest measurement, or else the cached state.
     pub fn check_pool_space(&self) -> Result<(), VolumeError> {
         let Some((pool_name, pool)) = self.find_limited_pool() else { return Ok(()) };
-        match self.measured_pool_bytes.get().map_or(pool, |bytes| pool.with_usage(bytes)) {
-            Pool { quota_bytes: Some(quota_bytes), exceeded_bytes: Some(used_bytes) } => {
+        let measured_bytes = self.measured_pool_bytes.get();
+        let exceeded_bytes =
+            measured_bytes.map_or(pool.exceeded_bytes, |bytes| pool.compute_exceeded_bytes(bytes));
+        match (pool.quota_bytes, exceeded_bytes) {
+            (Some(quota_bytes), Some(used_bytes)) => {
                 Err(VolumeError::PoolFull { pool_name, used_bytes, quota_bytes })
             }
             _ => Ok(()),
         }
     }
 
+    /// The result has only the fields of the quota.
     fn find_limited_pool(&self) -> Option<(String, Pool)> {
         let state = self.context.cluster.state();
         let name = state.get_volume(self.volume_id)?.pool.as_ref()?;
         let pool = state.pools().get(name).filter(|pool| pool.quota_bytes.is_some())?;
-        Some((name.clone(), *pool))
+        let Pool { quota_bytes, exceeded_bytes, .. } = *pool;
+        Some((name.clone(), Pool { quota_bytes, exceeded_bytes, ..Pool::default() }))
     }
 }
 

@@ -86,7 +86,15 @@ impl StateMachine {
             }
             AdminCommand::Node { name, command } => self.apply_node_command(&name, command),
             AdminCommand::RemoveNodes { names } => self.remove_nodes(&names),
-            AdminCommand::Pool { name, command } => self.apply_pool_command(name, command),
+            AdminCommand::Pool { name, command } => {
+                self.apply_pool_command(name, command, context.unix_seconds)
+            }
+            AdminCommand::CreateReceivedVolume(volume) => {
+                self.create_received_volume(volume, &context)
+            }
+            AdminCommand::Protection { volume_id, command } => {
+                self.apply_protection_command(volume_id, command, &context)
+            }
             AdminCommand::ChangeSetting(setting) => {
                 let settings = apply_setting(self.cluster().settings().clone(), setting)?;
                 self.state.publish_settings(settings);

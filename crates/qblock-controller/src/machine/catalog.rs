@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 
+use qblock_protocol::SnapshotCreator::User;
 use qblock_protocol::message::control::{ControlError, OpenTarget, VolumeCommand};
 use qblock_protocol::{
-    AttachEpoch, BLOCK_BYTES, ClaimState, MAX_CATALOG_BYTES, Parent, Snapshot, VolumeEntry,
-    VolumeId, VolumeLimits, guard,
+    AttachEpoch, BLOCK_BYTES, MAX_CATALOG_BYTES, Parent, Snapshot, VolumeEntry, VolumeId,
+    VolumeLimits, guard,
 };
 
 use super::access::{check_closed, check_no_active_claim, restore_closed_claims};
 use super::deletion::check_not_deleting;
+use super::receive::check_not_receiving;
 use super::snapshot::get_snapshot;
 use super::{CommandResult, Output, StateMachine, Survey};
 use crate::validation::{ensure_argument, ensure_value, validate_name, validate_volume_size};
@@ -71,6 +73,7 @@ impl StateMachine {
         volume_id: VolumeId,
     ) -> Result<&VolumeEntry, ControlError> {
         let volume = self.get_volume(volume_id)?;
+        check_not_receiving(volume)?;
         ensure_argument!(volume.is_incomplete, "volume {:?} is not being imported", volume.name);
         Ok(volume)
     }
@@ -82,15 +85,16 @@ impl StateMachine {
         context: CommandContext,
     ) -> CommandResult {
         let mut volume = restore_closed_claims(self.find_volume(name)?);
+        if let VolumeCommand::Attach { .. }
+        | VolumeCommand::Transfer { .. }
+        | VolumeCommand::Revert { .. }
+        | VolumeCommand::Resize { .. } = command
+        {
+            volume.check_receiver(None)?;
+        }
         match command {
             VolumeCommand::Delete { is_forced } => {
-                self.check_no_clones(&volume, None)?;
-                if !is_forced {
-                    check_closed(&volume, OpenTarget::Snapshot)?;
-                }
-                self.revoke_writers(&mut volume, ClaimState::Displaced);
-                self.raise_attach_epoch(&mut volume);
-                return Ok(self.begin_deletion(volume, None));
+                return self.delete_or_trash_volume(volume, is_forced, context.unix_seconds);
             }
             VolumeCommand::Clone { snapshot_name, clone_name: name, is_multi_attach } => {
                 let pool = context.pool.clone();
@@ -113,10 +117,10 @@ impl StateMachine {
             }
             VolumeCommand::Unlock => return self.unlock_name(volume.name, &context.survey),
             VolumeCommand::CreateSnapshot { snapshot_name } => {
-                return self.create_snapshot(volume, snapshot_name, None, &context);
+                return self.create_snapshot(volume, snapshot_name, None, User, &context);
             }
             VolumeCommand::CreateTemporarySnapshot { snapshot_name, owner } => {
-                return self.create_snapshot(volume, snapshot_name, Some(owner), &context);
+                return self.create_snapshot(volume, snapshot_name, Some(owner), User, &context);
             }
             VolumeCommand::DeleteSnapshot { snapshot_name } => {
                 return self.delete_snapshot(volume, &snapshot_name);
@@ -124,7 +128,10 @@ impl StateMachine {
             VolumeCommand::Revert { snapshot_name, is_forced } => {
                 return self.revert_volume(volume, &snapshot_name, is_forced, &context);
             }
-            VolumeCommand::BeginFlatten => return self.begin_flatten(volume, &context),
+            VolumeCommand::BeginFlatten => {
+                check_not_receiving(&volume)?;
+                return self.begin_flatten(volume, &context);
+            }
             VolumeCommand::FinishFlatten { volume_id } => {
                 return self.finish_flatten(volume_id, &context);
             }
@@ -143,6 +150,7 @@ impl StateMachine {
             }
             VolumeCommand::Rename { new_name } | VolumeCommand::ForceRename { new_name } => {
                 self.check_new_name(&new_name)?;
+                check_not_receiving(&volume)?;
                 check_complete(&volume)?;
                 check_closed(&volume, OpenTarget::Head)?;
                 // A gateway's client of a snapshot reconnects to the name too.
@@ -161,7 +169,8 @@ impl StateMachine {
     }
 
     pub(super) fn find_volume(&self, name: String) -> Result<&VolumeEntry, ControlError> {
-        let volume = self.state.find_volume(&name).ok_or(ControlError::VolumeNotFound { name })?;
+        let volume = self.state.find_volume(&name).filter(|volume| volume.trash.is_none());
+        let volume = volume.ok_or(ControlError::VolumeNotFound { name })?;
         check_not_deleting(volume)?;
         Ok(volume)
     }
@@ -182,7 +191,7 @@ impl StateMachine {
         self.state.publish_deletion(volume_id);
     }
 
-    fn check_new_name(&self, name: &str) -> Result<(), ControlError> {
+    pub(super) fn check_new_name(&self, name: &str) -> Result<(), ControlError> {
         validate_name("volume name", name)?;
         ensure_value!(
             !matches!(name, "." | ".."),
@@ -203,14 +212,7 @@ impl StateMachine {
         context: &CommandContext,
     ) -> CommandResult {
         let snapshot = get_snapshot(volume, snapshot_name)?;
-        let ancestors =
-            successors(Some(volume), |child| self.get_volume(child.parent?.volume_id).ok());
-        ensure_argument!(
-            ancestors.count() <= MAX_CLONE_DEPTH,
-            "a clone of {:?} would have more than {MAX_CLONE_DEPTH} ancestors; \
-             run `qblock volume flatten` on it first",
-            volume.name
-        );
+        self.check_clone_depth(volume)?;
         self.create_volume(
             VolumeEntry {
                 size_bytes: snapshot.size_bytes,
@@ -219,6 +221,18 @@ impl StateMachine {
             },
             context,
         )
+    }
+
+    pub(super) fn check_clone_depth(&self, volume: &VolumeEntry) -> Result<(), ControlError> {
+        let ancestors =
+            successors(Some(volume), |child| self.get_volume(child.parent?.volume_id).ok());
+        ensure_argument!(
+            ancestors.count() <= MAX_CLONE_DEPTH,
+            "a clone of {:?} would have more than {MAX_CLONE_DEPTH} ancestors; \
+             run `qblock volume flatten` on it first",
+            volume.name
+        );
+        Ok(())
     }
 
     pub(super) fn check_catalog_limit(&self) -> Result<(), ControlError> {

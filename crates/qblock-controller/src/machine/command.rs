@@ -99,6 +99,11 @@ pub(crate) enum Command {
     },
     /// Deletes the temporary snapshots of these sessions, which have ended.
     DeleteTemporarySnapshots(BTreeSet<Holder>),
+    /// Rolls back the receives of these sessions, which have ended.
+    AbortReceives {
+        owners: BTreeSet<Holder>,
+        unix_seconds: u64,
+    },
     /// Replaces a lost or empty state with one that was rebuilt from the nodes' copies.
     Restore(Box<ClusterState>),
     /// Has no effect once a node has registered.

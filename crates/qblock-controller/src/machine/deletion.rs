@@ -13,7 +13,7 @@ use super::released_names::format_snapshot_key;
 use super::{CommandResult, Output, StateMachine};
 
 /// Name of the snapshot that keeps a reverted head. No other snapshot's name contains a space.
-const REVERTED_HEAD_NAME: &str = "reverted head";
+pub(super) const REVERTED_HEAD_NAME: &str = "reverted head";
 
 impl StateMachine {
     /// Records the intent to delete a snapshot or, with `None`, the whole volume.
@@ -26,9 +26,18 @@ impl StateMachine {
         self.temporary_snapshots.retain(|&(other_id, layer_id), _| {
             other_id != volume_id || snapshot_layer_id.is_some_and(|id| id != layer_id)
         });
+        self.add_deletion_intent(&mut volume, snapshot_layer_id);
+        self.publish_volume(volume)
+    }
+
+    /// The caller must publish `volume` next.
+    pub(super) fn add_deletion_intent(
+        &self,
+        volume: &mut VolumeEntry,
+        snapshot_layer_id: Option<LayerId>,
+    ) {
         let revision = self.state.get_next_revision();
         volume.deletion_intents.push(DeletionIntent { revision, snapshot_layer_id });
-        self.publish_volume(volume)
     }
 
     /// A volume that was never attached has no block that a rebuild could bring back, so an import that
@@ -62,11 +71,9 @@ impl StateMachine {
             layer_id,
             size_bytes: volume.size_bytes,
             created_unix_seconds: unix_seconds,
+            ..Snapshot::default()
         });
-        let revision = self.state.get_next_revision();
-        volume
-            .deletion_intents
-            .push(DeletionIntent { revision, snapshot_layer_id: Some(layer_id) });
+        self.add_deletion_intent(volume, Some(layer_id));
     }
 
     pub fn find_oldest_intent_revision(&self) -> Option<Revision> {

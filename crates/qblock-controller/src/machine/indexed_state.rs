@@ -29,6 +29,8 @@ pub(crate) struct IndexedState {
     clones: BTreeSet<(VolumeId, VolumeId)>,
     /// The volumes that have a deletion intent.
     intent_volume_ids: BTreeSet<VolumeId>,
+    /// The volumes that have an unfinished receive.
+    receiving_volume_ids: BTreeSet<VolumeId>,
     catalog_bytes: u64,
     /// Kept while only volumes change.
     map_bytes: OnceCell<u64>,
@@ -55,6 +57,10 @@ impl IndexedState {
 
     pub fn iter_volumes_with_intents(&self) -> impl Iterator<Item = &Arc<VolumeEntry>> {
         self.intent_volume_ids.iter().filter_map(|&volume_id| self.cluster.get_volume(volume_id))
+    }
+
+    pub fn iter_receiving_volumes(&self) -> impl Iterator<Item = &Arc<VolumeEntry>> {
+        self.receiving_volume_ids.iter().filter_map(|&volume_id| self.cluster.get_volume(volume_id))
     }
 
     pub fn catalog_bytes(&self) -> u64 {
@@ -268,6 +274,7 @@ impl IndexedState {
             if !volume.deletion_intents.is_empty() {
                 self.intent_volume_ids.insert(volume.volume_id);
             }
+            self.receiving_volume_ids.extend(volume.receive.as_ref().map(|_| volume.volume_id));
             self.catalog_bytes += volume.estimate_encoded_bytes();
         }
         for (group_id, group) in &update.groups {
@@ -285,6 +292,7 @@ impl IndexedState {
         let Some(volume) = self.cluster.get_volume(volume_id) else { return };
         self.volume_ids.remove(&volume.name);
         self.intent_volume_ids.remove(&volume_id);
+        self.receiving_volume_ids.remove(&volume_id);
         if let Some(parent) = volume.parent {
             self.clones.remove(&(parent.volume_id, volume_id));
         }

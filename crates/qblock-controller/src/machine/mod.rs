@@ -19,13 +19,17 @@ mod labels;
 mod losses;
 mod node;
 mod pool;
+mod protection;
+mod receive;
 mod released_names;
+mod replica;
 mod restore;
 mod results;
 mod settings;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod trash;
 mod witness_lists;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -179,6 +183,9 @@ impl StateMachine {
             }
             Command::ClearReleasedNames(revision) => self.clear_released_names(revision),
             Command::DeleteTemporarySnapshots(owners) => self.delete_temporary_snapshots(&owners),
+            Command::AbortReceives { owners, unix_seconds } => {
+                self.abort_ended_receives(&owners, unix_seconds)
+            }
         }
         Ok(Output::Done)
     }

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{ControlError, HolderAction, OpenTarget};
-use qblock_protocol::{ClaimState, Holder, LayerId, Snapshot, VolumeEntry};
+use qblock_protocol::{ClaimState, Holder, LayerId, Snapshot, SnapshotCreator, VolumeEntry};
 use shell_words::quote;
 
 use super::access::{check_closed, retire_snapshot_claims};
 use super::catalog::{CommandContext, check_complete};
 use super::deletion::check_snapshot_not_deleting;
+use super::receive::check_not_receiving;
 use super::released_names::format_snapshot_key;
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, validate_label, validate_name};
@@ -30,11 +31,19 @@ impl CommandContext {
     /// Returns what must happen before no client can write under an existing attach epoch. A holder
     /// that ended its attachment cleanly has given up its epoch, and needs no fence.
     pub(super) fn find_seal_obstacle(&self, volume: &VolumeEntry) -> Option<Output> {
+        self.find_writer_obstacle(volume, HolderAction::Seal)
+    }
+
+    /// Like [`Self::find_seal_obstacle`], for a command after which the holder must not continue.
+    pub(super) fn find_release_obstacle(&self, volume: &VolumeEntry) -> Option<Output> {
+        self.find_writer_obstacle(volume, HolderAction::Release)
+    }
+
+    fn find_writer_obstacle(&self, volume: &VolumeEntry, action: HolderAction) -> Option<Output> {
         let VolumeEntry { volume_id, attach_epoch, .. } = *volume;
         if volume.unclean_epoch.is_some() && !self.has_fence(volume) {
             return Some(Output::FenceRequired(volume_id));
         }
-        let action = HolderAction::Seal;
         volume.holder.is_some().then_some(Output::HolderRequired {
             volume_id,
             attach_epoch,
@@ -50,8 +59,10 @@ impl StateMachine {
         mut volume: VolumeEntry,
         snapshot_name: String,
         owner: Option<Holder>,
+        creator: SnapshotCreator,
         context: &CommandContext,
     ) -> CommandResult {
+        check_not_receiving(&volume)?;
         check_snapshot_name(&volume, &snapshot_name)?;
         match &owner {
             Some(owner) => self.check_temporary_snapshot(&volume, owner)?,
@@ -65,6 +76,7 @@ impl StateMachine {
         let key = (volume.volume_id, volume.head_layer_id);
         self.temporary_snapshots.extend(owner.map(|owner| (key, owner)));
         self.seal_as_snapshot(&mut volume, snapshot_name, context.unix_seconds);
+        volume.snapshots.last_mut().expect("the seal has added a snapshot").creator = creator;
         Ok(self.publish_volume(volume))
     }
 
@@ -79,6 +91,7 @@ impl StateMachine {
             layer_id: volume.head_layer_id,
             size_bytes: volume.size_bytes,
             created_unix_seconds: unix_seconds,
+            ..Snapshot::default()
         });
         self.start_layer(volume);
     }
@@ -205,5 +218,15 @@ pub(super) fn get_snapshot<'a>(
     volume.find_snapshot(snapshot_name).ok_or_else(|| ControlError::SnapshotNotFound {
         name: volume.name.clone(),
         snapshot_name: snapshot_name.into(),
+    })
+}
+
+pub(super) fn get_layer_snapshot(
+    volume: &VolumeEntry,
+    layer_id: LayerId,
+) -> Result<&Snapshot, ControlError> {
+    volume.find_layer_snapshot(layer_id).ok_or_else(|| ControlError::SnapshotNotFound {
+        name: volume.name.clone(),
+        snapshot_name: format!("with layer_id={layer_id}"),
     })
 }

@@ -165,6 +165,7 @@ fn create_snapshot(index: u32) -> Snapshot {
         layer_id: LayerId::new(index),
         size_bytes: 100 << 30,
         created_unix_seconds: 1_800_000_000,
+        ..Snapshot::default()
     }
 }
 

@@ -169,6 +169,11 @@ impl Leader {
                 &VolumeCommand::Delete { is_forced: false },
             ),
             AdminCommand::Volume { name, command } => (machine.state().find_volume(name)?, command),
+            AdminCommand::Protection { volume_id, command } if command.needs_closed_head() => {
+                static REVERT: VolumeCommand =
+                    VolumeCommand::Revert { snapshot_name: String::new(), is_forced: false };
+                (machine.cluster().get_volume(*volume_id)?, &REVERT)
+            }
             _ => return None,
         };
         machine.get_volume(volume.volume_id).is_ok().then(|| (volume.clone(), command))
@@ -205,6 +210,14 @@ impl Leader {
             }
         }
         Ok(())
+    }
+
+    pub fn plan_receive_expiry(&self) -> Option<Command> {
+        let machine = self.borrow_machine();
+        let owners = machine.iter_receive_owners().filter(|owner| self.has_session_ended(owner));
+        let owners: BTreeSet<_> = owners.cloned().collect();
+        let unix_seconds = self.replica.get_unix_seconds();
+        (!owners.is_empty()).then_some(Command::AbortReceives { owners, unix_seconds })
     }
 
     pub fn plan_snapshot_expiry(&self) -> Option<Command> {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, BeginRebuild, ControlError, HolderAction,
-    MAX_CONTROL_WAIT, NodeCommand, PrepareRebuild, RestoreState, VolumeCommand,
+    MAX_CONTROL_WAIT, NodeCommand, PrepareRebuild, ProtectionCommand, ReceivedVolume, RestoreState,
+    VolumeCommand,
 };
 use qblock_protocol::{GroupId, Liveness, MAX_STATE_BYTES, NodeEntry, NodeMode, Revision, Role};
 use qblock_rpc::{PeerIdentity, ServerConnection};
@@ -46,6 +47,15 @@ impl Leader {
         let peer = connection.peer();
         if peer.role != Role::Admin {
             Self::authorize_gateway(&peer.name, &mut request.command)?;
+        }
+        // The session's first poll can arrive later, and its receive must not be rolled back before that.
+        if let AdminCommand::CreateReceivedVolume(ReceivedVolume { owner, .. })
+        | AdminCommand::Protection {
+            command: ProtectionCommand::BeginReceive { owner, .. },
+            ..
+        } = &request.command
+        {
+            self.authenticate_holder(connection, owner)?;
         }
         let Administer { request_id, command, pool, .. } = request.clone();
         let recorded_result = || self.borrow_machine().get_result(request_id);
@@ -178,6 +188,14 @@ impl Leader {
             }
         }
         if let AdminCommand::CreateVolume { .. }
+        | AdminCommand::CreateReceivedVolume(_)
+        | AdminCommand::Protection {
+            command:
+                ProtectionCommand::CreateScheduledSnapshot { .. }
+                | ProtectionCommand::CreateMirrorSnapshot { .. }
+                | ProtectionCommand::BeginReceive { .. },
+            ..
+        }
         | AdminCommand::Volume {
             command: VolumeCommand::CreateSnapshot { .. } | VolumeCommand::Clone { .. },
             ..

@@ -33,7 +33,8 @@ impl Leader {
     pub fn list_pools(&self) -> Vec<PoolStatus> {
         let (machine, usages) = (self.borrow_machine(), self.measure_pool_usage());
         let mut volume_counts = BTreeMap::<_, u64>::new();
-        for name in machine.cluster().iter_volumes().filter_map(|volume| volume.pool.as_ref()) {
+        let volumes = machine.cluster().iter_volumes().filter(|volume| volume.trash.is_none());
+        for name in volumes.filter_map(|volume| volume.pool.as_ref()) {
             *volume_counts.entry(name).or_default() += 1;
         }
         let pools = machine.cluster().pools().iter().map(|(name, pool)| PoolStatus {
@@ -56,9 +57,9 @@ impl Leader {
             return None;
         }
         let is_outdated = |(name, used_bytes): &(String, u64)| {
-            let pool = machine.cluster().pools()[name];
+            let pool = &machine.cluster().pools()[name];
             let step_bytes = pool.quota_bytes.unwrap_or(0) / USAGE_STEP_DIVISOR;
-            match (pool.exceeded_bytes, pool.with_usage(*used_bytes).exceeded_bytes) {
+            match (pool.exceeded_bytes, pool.compute_exceeded_bytes(*used_bytes)) {
                 (Some(published), Some(measured)) => published.abs_diff(measured) > step_bytes,
                 (published, measured) => published != measured,
             }

@@ -32,6 +32,7 @@ impl Leader {
             Self::plan_boots,
             Self::plan_pool_usage,
             Self::plan_snapshot_expiry,
+            Self::plan_receive_expiry,
             Self::plan_claim_expiry,
         ] {
             if let Some(command) = plan_command(self) {

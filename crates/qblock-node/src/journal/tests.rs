@@ -87,6 +87,7 @@ fn create_snapshot_records() -> ([Bytes; 2], ClusterState) {
             layer_id: LayerId::new(index),
             size_bytes: 1 << 30,
             created_unix_seconds: 1 << 30,
+            ..Snapshot::default()
         });
         let (revision, snapshots) = (Revision::new(count.into()), snapshots.collect());
         let volumes = vec![VolumeEntry { revision, snapshots, ..Default::default() }.into()];

@@ -165,7 +165,8 @@ pub(super) async fn handle_list_stripes(
 ) -> Result<StripeList, VoteError> {
     let check_epochs = || {
         let volume = replica.voter.check_fence(request.volume_id, request.attach_epoch)?;
-        for layer_id in [request.top_layer_id].into_iter().chain(request.base_layer_id) {
+        for layer_id in [request.top_layer_id].into_iter().chain(request.get_base_snapshot_layer())
+        {
             check_top_layer(replica, &volume, layer_id)?;
         }
         let headers = (request.groups.iter())
@@ -214,9 +215,10 @@ async fn list_stripes(
             let is_final = state.is_committed && volume.is_stable(state.ballot);
             let is_listed = match request.base_layer_id {
                 None => state.record.kind == RecordKind::Payload || !is_final,
-                Some(base_layer_id) => {
+                Some(_) => {
+                    let base_layer_id = request.get_base_snapshot_layer();
                     (state.record.kind != RecordKind::Absent || !is_final)
-                        && volume.is_in_chain(key.layer_id, base_layer_id)
+                        && base_layer_id.is_some_and(|id| volume.is_in_chain(key.layer_id, id))
                             != volume.is_in_chain(key.layer_id, request.top_layer_id)
                 }
             };

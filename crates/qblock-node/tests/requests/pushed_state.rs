@@ -26,7 +26,7 @@ async fn push_change(cluster: &TestCluster, change: fn(&mut StateUpdate)) -> Clu
 fn ignores_unsigned_entries_that_would_permit_drops() {
     run_test(32, async |cluster| {
         let (name, layer_id) = ("sealed".into(), LayerId::ZERO);
-        let snapshot = Snapshot { name, layer_id, size_bytes: 1, created_unix_seconds: 0 };
+        let snapshot = Snapshot { name, layer_id, size_bytes: 1, ..Snapshot::default() };
         cluster
             .change_volume(&[0], |volume| {
                 (volume.snapshots, volume.head_layer_id) = (vec![snapshot], LayerId::new(2));
@@ -159,7 +159,7 @@ fn refuses_write_to_volume_that_rebuilt_state_omits() {
 fn takes_no_earlier_entry_that_frees_layer_once_rebuild_has_begun() {
     run_test(32, async |cluster| {
         let (name, layer_id) = ("sealed".into(), LayerId::ZERO);
-        let snapshot = Snapshot { name, layer_id, size_bytes: 1, created_unix_seconds: 0 };
+        let snapshot = Snapshot { name, layer_id, size_bytes: 1, ..Snapshot::default() };
         cluster
             .change_volume(&[0], |volume| {
                 (volume.snapshots, volume.head_layer_id) = (vec![snapshot], LayerId::new(1));
@@ -190,6 +190,7 @@ fn expands_signed_delta_only_with_base_that_matches_its_digest() {
             layer_id: LayerId::new(index),
             size_bytes: 1,
             created_unix_seconds: 0,
+            ..Snapshot::default()
         }));
         let volume = update.volumes[0].clone();
         update.replace_volumes(|volume| Some(VolumeDelta::new(volume)));

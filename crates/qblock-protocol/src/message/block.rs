@@ -480,11 +480,21 @@ pub struct ListStripes {
     /// Refused with `SenderBehind` unless it is the head or a snapshot, as in a [`Read`].
     pub top_layer_id: LayerId,
     /// A snapshot, checked likewise. Lists only the layers that one of the two can see and the
-    /// other cannot, and tombstones too.
+    /// other cannot, and tombstones too. [`Self::PARENT_LAYER_ID`] sees no layer.
     pub base_layer_id: Option<LayerId>,
     /// Groups to list, each checked like a `VoteHeader`.
     pub groups: Vec<(GroupId, GroupEpoch)>,
     pub stripe_indexes: Range<StripeIndex>,
+}
+
+impl ListStripes {
+    /// The `base_layer_id` that stands for a clone's parent. No volume has this layer.
+    pub const PARENT_LAYER_ID: LayerId = LayerId::MAX;
+
+    /// Returns `base_layer_id` if it is a snapshot of the volume.
+    pub fn get_base_snapshot_layer(&self) -> Option<LayerId> {
+        self.base_layer_id.filter(|&layer_id| layer_id != Self::PARENT_LAYER_ID)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -223,6 +223,14 @@ pub enum AccessRefusal {
         quote(.name)
     )]
     GatewayNotPermitted { name: String, gateway_name: String },
+    #[error(
+        "volume {name:?} is a replica, to which only its mirror writes; clone one of its snapshots, or \
+         run `qblock mirror promote {}`",
+        quote(.name)
+    )]
+    Replica { name: String },
+    #[error("volume {name:?} is receiving a snapshot; wait for that, and open it again")]
+    Receiving { name: String },
 }
 
 impl VolumeEntry {
@@ -306,6 +314,7 @@ impl VolumeEntry {
             WriterId::Attachment(id) => return self.check_attachment(id, client_name),
             WriterId::Claim(claim_id) => claim_id,
         };
+        self.check_receiver(self.find_claim(claim_id))?;
         let name = || self.name.clone();
         if guard!("W1.id-excludes-bare-name") && !self.attachments.is_empty() {
             let gateway_names = self.attachments.iter().map(|it| it.gateway_name.clone()).collect();

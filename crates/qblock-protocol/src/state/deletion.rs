@@ -27,6 +27,6 @@ impl VolumeEntry {
 
     /// Iterates over the snapshots that can be opened and cloned.
     pub fn iter_live_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
-        self.snapshots.iter().filter(|snapshot| !self.is_snapshot_deleting(snapshot))
+        self.iter_listed_snapshots().filter(|snapshot| !self.is_snapshot_deleting(snapshot))
     }
 }

@@ -19,8 +19,10 @@ mod layers;
 mod losses;
 mod node;
 mod pool;
+mod protection;
 mod reserved_epoch;
 mod revocations;
+mod schedule;
 mod settings;
 mod signed;
 mod size;
@@ -49,8 +51,12 @@ pub use self::group::{
 pub use self::history::HistorySummary;
 pub use self::losses::{GroupSet, Loss, LossScope};
 pub use self::node::{Liveness, NodeEntry, NodeMode};
-pub use self::pool::{Pool, Pools};
+pub use self::pool::{MirrorCycle, Pool, Pools};
+pub use self::protection::{
+    Receive, Replica, ReplicaRole, SnapshotCreator, SnapshotIdentity, SnapshotOrigin, Trash,
+};
 pub use self::revocations::Revocations;
+pub use self::schedule::{Schedule, format_name_timestamp};
 pub use self::settings::Settings;
 pub use self::signed::SignedUpdate;
 pub use self::size::{

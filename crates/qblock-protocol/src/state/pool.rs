@@ -2,24 +2,46 @@
 
 use std::collections::BTreeMap;
 
+use qblock_encoding::is_default;
 use serde::{Deserialize, Serialize};
+
+use super::Schedule;
 
 /// All pools, by name.
 pub type Pools = BTreeMap<String, Pool>;
 
 /// Sizes count one copy of each block that the pool's volumes and their snapshots own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pool {
     pub quota_bytes: Option<u64>,
     /// The measured usage while it is at or above the quota. Gateways then refuse new blocks.
     pub exceeded_bytes: Option<u64>,
+    /// Time for which a deleted volume can be restored. Zero deletes at once.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub trash_retention_seconds: u64,
+    /// By name, which is unique among all pools.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub schedules: BTreeMap<String, Schedule>,
+    /// Set while the pool is the target of a mirror.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub mirror: Option<MirrorCycle>,
+}
+
+/// What a mirror has reported last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MirrorCycle {
+    pub interval_seconds: u64,
+    /// Time of the first report.
+    pub first_unix_seconds: u64,
+    /// Start of the latest cycle that has copied every volume.
+    pub complete_unix_seconds: Option<u64>,
+    /// Why the latest cycle was incomplete.
+    pub error: Option<String>,
 }
 
 impl Pool {
-    /// Returns the pool with `exceeded_bytes` set according to `used_bytes`.
-    #[must_use]
-    pub fn with_usage(self, used_bytes: u64) -> Self {
-        let is_exceeded = self.quota_bytes.is_some_and(|quota_bytes| used_bytes >= quota_bytes);
-        Self { exceeded_bytes: is_exceeded.then_some(used_bytes), ..self }
+    /// Returns the value of `exceeded_bytes` for `used_bytes`.
+    pub fn compute_exceeded_bytes(&self, used_bytes: u64) -> Option<u64> {
+        self.quota_bytes.is_some_and(|quota_bytes| used_bytes >= quota_bytes).then_some(used_bytes)
     }
 }

@@ -7,19 +7,25 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::{Attachment, Claim, Transfer};
 use super::deletion::DeletionIntent;
+use super::protection::{Receive, Replica, SnapshotCreator, SnapshotOrigin, Trash};
 use crate::{AttachEpoch, Ballot, LayerId, Loss, Revision, VolumeId};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub name: String,
     /// The layer that the snapshot sealed.
     pub layer_id: LayerId,
     pub size_bytes: u64,
     pub created_unix_seconds: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub creator: SnapshotCreator,
+    /// Set if the snapshot was received.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub origin: Option<SnapshotOrigin>,
 }
 
 /// The snapshot to which a clone's absent blocks fall through.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Parent {
     pub volume_id: VolumeId,
     pub layer_id: LayerId,
@@ -124,6 +130,18 @@ pub struct VolumeEntry {
     /// A gateway closes each connection to the head that was told a smaller size.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reconnection_size_bytes: u64,
+    /// Whether every deletion is refused.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_protected: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub trash: Option<Trash>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub receive: Option<Receive>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub replica: Option<Replica>,
+    /// Set if a mirror has created the volume. See [`Self::compute_lineage_id`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub lineage_id: Option<u64>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

@@ -13,12 +13,17 @@ mod group;
 mod loss;
 mod maintenance;
 mod maintenance_links;
+mod mirror;
 mod monitor;
 mod node;
 mod node_service;
 mod pool;
+mod schedule;
+mod scheduler;
 mod snapshot;
+mod snapshot_stream;
 mod status;
+mod trash;
 mod upgrade;
 mod usage;
 mod volume;
@@ -73,12 +78,24 @@ enum Command {
     /// Create, inspect, clone and delete volumes
     #[command(subcommand)]
     Volume(volume::Command),
-    /// Create, list, revert to and delete snapshots
+    /// Create, list, revert to, delete, send and receive snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
     /// Create, list and delete pools, and set their quotas
     #[command(subcommand)]
     Pool(pool::Command),
+    /// Create, list and delete snapshot schedules
+    #[command(subcommand)]
+    Schedule(schedule::Command),
+    /// Run the service that follows the schedules and purges the trash
+    #[command(subcommand)]
+    Scheduler(scheduler::Command),
+    /// List, restore and purge deleted volumes
+    #[command(subcommand)]
+    Trash(trash::Command),
+    /// Copy a pool from another cluster, and switch between the two
+    #[command(subcommand)]
+    Mirror(mirror::Command),
     /// Show the cluster's health, the reasons for it, and each node's space
     Status,
     /// Read every node's actual copies and count the missing and corrupt ones
@@ -136,6 +153,10 @@ impl Command {
             Self::Volume(command) => command.run(options).await,
             Self::Snapshot(command) => command.run(options).await,
             Self::Pool(command) => command.run(options).await,
+            Self::Schedule(command) => command.run(options).await,
+            Self::Scheduler(command) => command.run(options).await,
+            Self::Trash(command) => command.run(options).await,
+            Self::Mirror(command) => command.run(options).await,
             Self::Status => status::print_status(options).await,
             Self::Fsck => fsck::check_cluster(options).await,
             Self::Block(command) => command.run(options).await,

@@ -1,12 +1,15 @@
 //! `qblock pool`.
 
+use std::time::Duration;
+
 use anyhow::Result;
-use clap::Subcommand;
-use qblock_protocol::message::control::{AdminCommand, PoolCommand, PoolStatus};
+use clap::{ArgGroup, Subcommand};
+use qblock_client::admin::PoolSummary;
+use qblock_protocol::message::control::{AdminCommand, PoolCommand};
 
 use super::GlobalOptions;
 use crate::output::format_table;
-use crate::units::{format_size, parse_name, parse_size};
+use crate::units::{format_estimate, format_size, parse_duration, parse_name, parse_size};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -18,13 +21,17 @@ pub enum Command {
         #[arg(long, value_name = "SIZE", value_parser = parse_size)]
         quota: Option<u64>,
     },
-    /// Change a pool's quota
+    /// Change a pool's quota or trash retention
+    #[command(group = ArgGroup::new("values").required(true).multiple(true))]
     Set {
         #[arg(value_parser = parse_name)]
         pool: String,
         /// Such as 10T; 0 removes the quota
-        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
-        quota: u64,
+        #[arg(long, value_name = "SIZE", value_parser = parse_size, group = "values")]
+        quota: Option<u64>,
+        /// Time for which a deleted volume can be restored, such as 7days; 0 deletes at once
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration, group = "values")]
+        trash_retention: Option<Duration>,
     },
     /// List the pools with their usage
     List,
@@ -40,14 +47,21 @@ impl Command {
         let admin = options.connect_admin()?;
         let (name, command, confirmation) = match self {
             Self::List => {
-                let pools = admin.fetch_pools().await?;
+                let pools = admin.list_pools().await?;
                 return options.output.print_report(&pools, |pools| format_pools(pools));
             }
             Self::Create { pool, quota } => {
                 (pool, PoolCommand::Create { quota_bytes: quota.unwrap_or(0) }, "Created")
             }
-            Self::Set { pool, quota } => {
-                (pool, PoolCommand::SetQuota { quota_bytes: quota }, "Changed the quota of")
+            Self::Set { pool, quota, trash_retention } => {
+                let commands = [
+                    quota.map(|quota_bytes| PoolCommand::SetQuota { quota_bytes }),
+                    trash_retention.map(|retention| PoolCommand::SetTrashRetention { retention }),
+                ];
+                for command in commands.into_iter().flatten() {
+                    admin.run_command(AdminCommand::Pool { name: pool.clone(), command }).await?;
+                }
+                return options.output.print_confirmation(format!("Changed pool {pool:?}."));
             }
             Self::Delete { pool } => (pool, PoolCommand::Delete, "Deleted"),
         };
@@ -57,13 +71,14 @@ impl Command {
     }
 }
 
-fn format_pools(pools: &[PoolStatus]) -> String {
-    let rows = pools.iter().map(|pool| {
+fn format_pools(pools: &[PoolSummary]) -> String {
+    let rows = pools.iter().map(|PoolSummary { status: pool, trash_retention_seconds }| {
         [
             pool.name.clone(),
             pool.volume_count.to_string(),
             pool.used_bytes.map_or("unknown".into(), format_size),
             pool.quota_bytes.map_or("-".into(), format_size),
+            trash_retention_seconds.map_or("-".into(), format_estimate),
             match pool.used_bytes {
                 _ if pool.is_full => "full".into(),
                 Some(_) => "ok".into(),
@@ -71,5 +86,5 @@ fn format_pools(pools: &[PoolStatus]) -> String {
             },
         ]
     });
-    format_table(["NAME", "VOLUMES", "USED", "QUOTA", "STATE"], rows)
+    format_table(["NAME", "VOLUMES", "USED", "QUOTA", "TRASH", "STATE"], rows)
 }

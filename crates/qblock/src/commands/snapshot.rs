@@ -10,8 +10,8 @@ use qblock_protocol::message::control::VolumeCommand;
 use qblock_protocol::{Parent, compute_device_bytes};
 use serde::Serialize;
 
-use super::GlobalOptions;
 use super::volume::describe_locks;
+use super::{GlobalOptions, snapshot_stream};
 use crate::export_uri::find_server;
 use crate::output::{format_table, format_timestamp};
 use crate::units::{format_size, parse_name};
@@ -47,6 +47,8 @@ pub enum Command {
         #[arg(long)]
         force: bool,
     },
+    #[command(flatten)]
+    Stream(snapshot_stream::Command),
 }
 
 impl Command {
@@ -54,6 +56,7 @@ impl Command {
         let admin = options.connect_admin()?;
         let (command, confirmation, name) = match self {
             Self::List { name } => return print_snapshot_list(options, &admin, &name).await,
+            Self::Stream(command) => return command.run(options, admin).await,
             Self::Create { name } => {
                 let snapshot_name = name.snapshot.clone();
                 (VolumeCommand::CreateSnapshot { snapshot_name }, "Created snapshot", name)
@@ -80,6 +83,12 @@ impl Command {
 pub struct SnapshotName {
     pub volume: String,
     pub snapshot: String,
+}
+
+impl SnapshotName {
+    pub fn get_parts(&self) -> (&str, &str) {
+        (&self.volume, &self.snapshot)
+    }
 }
 
 impl FromStr for SnapshotName {
@@ -119,7 +128,7 @@ async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str)
         tokio::join!(admin.measure_snapshots(slice::from_ref(&volume)), find_server(admin, None));
     let usage = usages.and_then(|mut usages| usages.pop());
     let state = admin.cluster().state();
-    let snapshots = volume.snapshots.iter().map(|snapshot| {
+    let snapshots = volume.iter_listed_snapshots().map(|snapshot| {
         let parent = Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id });
         let clones = state.iter_volumes().filter(|clone| clone.parent == parent);
         SnapshotReport {

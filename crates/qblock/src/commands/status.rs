@@ -1,7 +1,7 @@
 //! `qblock status`.
 
 use anyhow::Result;
-use qblock_client::admin::{Capacity, NodeSummary, Status};
+use qblock_client::admin::{Capacity, NodeSummary, ProtectionStatus, ScheduleStatus, Status};
 use qblock_protocol::REPLICA_COUNT;
 use qblock_rpc::list_failed_lookups;
 
@@ -77,7 +77,32 @@ fn format_summary(status: &Status) -> String {
         ("Growth", format_growth(status)),
         ("Headroom", headroom.into()),
     ]);
+    fields.extend(format_protection(&status.protection));
     format_fields(fields)
+}
+
+fn format_protection(protection: &ProtectionStatus) -> Vec<(&'static str, String)> {
+    let ProtectionStatus { trash_volume_count, trash_bytes, schedules, mirrors } = protection;
+    let size = trash_bytes.map_or("an unknown size".into(), format_size);
+    let trash = (*trash_volume_count > 0)
+        .then(|| ("Trash", format!("{size} in {trash_volume_count} volume(s)")));
+    let schedules =
+        schedules.iter().map(|ScheduleStatus { name, snapshot_age_seconds, .. }| {
+            let text = match snapshot_age_seconds.map(format_estimate) {
+                Some(age) => {
+                    format!("{name:?}: each volume's latest snapshot is at most {age} old")
+                }
+                None => format!("{name:?}: no snapshot yet"),
+            };
+            ("Schedule", text)
+        });
+    let mirrors = mirrors.iter().map(|mirror| {
+        (
+            "Mirror",
+            format!("pool {:?} is {} behind", mirror.pool, format_estimate(mirror.lag_seconds)),
+        )
+    });
+    trash.into_iter().chain(schedules).chain(mirrors).collect()
 }
 
 fn format_repair(status: &Status) -> Option<String> {

@@ -22,7 +22,7 @@ use crate::image::{
     ExportOptions, ImportOptions, create_progress_bar, export_volume, import_volume,
 };
 use crate::output::{format_fields, format_list, format_table};
-use crate::units::{format_size, parse_count, parse_name, parse_size};
+use crate::units::{format_size, parse_count, parse_name, parse_size, parse_switch};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -57,7 +57,7 @@ pub enum Command {
     },
     /// Show the space, growth and request rates of volumes
     Usage(UsageArguments),
-    /// Delete a volume and its snapshots
+    /// Delete a volume and its snapshots, or move them to the trash if its pool has one
     Delete {
         #[arg(value_parser = parse_name)]
         name: String,
@@ -67,6 +67,9 @@ pub enum Command {
         /// Delete it even if it is attached, or a client has it open
         #[arg(long)]
         force: bool,
+        /// Bypass the trash
+        #[arg(long)]
+        permanent: bool,
     },
     /// Grow a volume; NBD clients see the new size when they reconnect
     Resize {
@@ -80,7 +83,7 @@ pub enum Command {
         #[arg(long)]
         reconnect: bool,
     },
-    /// Limit a volume's request rate, or move it to a pool
+    /// Limit a volume's request rate, protect it, or move it to a pool
     #[command(group = ArgGroup::new("values").required(true).multiple(true))]
     Set {
         #[arg(value_parser = parse_name)]
@@ -97,6 +100,9 @@ pub enum Command {
         /// Take the volume out of its pool
         #[arg(long, conflicts_with = "pool", group = "values")]
         no_pool: bool,
+        /// Refuse every deletion, also with --force
+        #[arg(long, value_name = "true|false", value_parser = parse_switch, group = "values")]
+        protected: Option<bool>,
     },
     /// Create a writable volume that shares the blocks of a snapshot
     Clone {
@@ -160,10 +166,12 @@ impl Command {
                 admin.run_command_in_pool(command, pool).await?;
                 format!("Created volume {name:?} of {}.", format_size(size))
             }
-            Self::Delete { name, yes, force } => {
+            Self::Delete { name, yes, force, permanent } => {
                 ensure!(yes, "deleting volume {name:?} destroys its data; add --yes to confirm");
-                admin.change_volume(&name, VolumeCommand::Delete { is_forced: force }).await?;
-                format!("Deleted volume {name:?}.")
+                match admin.delete_volume(&name, force, permanent).await? {
+                    true => format!("Moved volume {name:?} to the trash; see `qblock trash list`."),
+                    false => format!("Deleted volume {name:?}."),
+                }
             }
             Self::Resize { name, size, reconnect } => {
                 admin.change_volume(&name, VolumeCommand::Resize { size_bytes: size }).await?;
@@ -176,10 +184,15 @@ impl Command {
                 }
                 format!("Resized volume {name:?} to {}.", format_size(size))
             }
-            Self::Set { name, max_iops, max_bandwidth, pool, no_pool } => {
+            Self::Set { name, max_iops, max_bandwidth, pool, no_pool, protected } => {
                 let pool = (no_pool || pool.is_some()).then_some(pool);
-                let command = VolumeCommand::Set { max_iops, max_bandwidth, pool };
-                admin.change_volume(&name, command).await?;
+                if max_iops.or(max_bandwidth).is_some() || pool.is_some() {
+                    let command = VolumeCommand::Set { max_iops, max_bandwidth, pool };
+                    admin.change_volume(&name, command).await?;
+                }
+                if let Some(is_protected) = protected {
+                    admin.set_protected(&name, is_protected).await?;
+                }
                 format!("Changed volume {name:?}.")
             }
             Self::Clone { source, new_name, multi_attach, pool } => {
@@ -230,7 +243,7 @@ async fn flatten_volume(admin: &Admin, name: &str) -> Result<String> {
     })
 }
 
-fn parse_bandwidth(text: &str) -> Result<u64, String> {
+pub(super) fn parse_bandwidth(text: &str) -> Result<u64, String> {
     parse_size(text.trim().trim_end_matches("/s"))
 }
 
@@ -262,6 +275,9 @@ struct VolumeReport {
     max_iops: Option<u64>,
     /// Bytes per second.
     max_bandwidth: Option<u64>,
+    protected: bool,
+    /// Set if the volume is a replica, which refuses writes.
+    mirror_role: Option<&'static str>,
 }
 
 impl VolumeReport {
@@ -284,10 +300,15 @@ impl VolumeReport {
             access: AccessReport::new(volume),
             attach_epoch: volume.attach_epoch,
             parent,
-            snapshots: volume.snapshots.iter().map(|snapshot| snapshot.name.clone()).collect(),
+            snapshots: volume
+                .iter_listed_snapshots()
+                .map(|snapshot| snapshot.name.clone())
+                .collect(),
             pool: volume.pool.clone(),
             max_iops: volume.limits.max_iops,
             max_bandwidth: volume.limits.max_bandwidth,
+            protected: volume.is_protected,
+            mirror_role: volume.replica.map(|replica| replica.role.get_name()),
         }
     }
 
@@ -295,6 +316,7 @@ impl VolumeReport {
         match self {
             Self { deleting: true, .. } => "being deleted".into(),
             Self { incomplete: true, .. } => "import unfinished".into(),
+            Self { mirror_role: Some(role), .. } => format!("replica, {role}"),
             _ => self.access.describe_state(),
         }
     }
@@ -306,8 +328,8 @@ impl VolumeReport {
 
 async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()> {
     let state = admin.fetch_state().await?;
-    let mut volumes: Vec<_> =
-        state.iter_volumes().map(|volume| VolumeReport::new(&state, volume)).collect();
+    let volumes = state.iter_volumes().filter(|volume| volume.trash.is_none());
+    let mut volumes: Vec<_> = volumes.map(|volume| VolumeReport::new(&state, volume)).collect();
     volumes.sort_by(|first, second| first.name.cmp(&second.name));
     options.output.print_report(&volumes, |volumes| {
         let rows = volumes.iter().map(|volume| {
@@ -341,6 +363,7 @@ async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -
             ("Attachments", volume.access.describe_attachments()),
             ("Claims", volume.access.describe_claims()),
             ("Multi-attach", volume.multi_attach.to_string()),
+            ("Protected", volume.protected.to_string()),
             ("Parent", volume.describe_parent()),
             ("Snapshots", format_list(&volume.snapshots)),
             ("Pool", volume.pool.clone().unwrap_or("-".into())),

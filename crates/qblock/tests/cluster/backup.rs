@@ -1,4 +1,4 @@
-//! Dirty bitmaps, and the commands of `docs/backup.md`.
+//! Dirty bitmaps, and the commands of `docs/dirty-bitmaps.md`.
 
 use serde_json::{Value, json};
 
@@ -17,7 +17,7 @@ fn list_dirty_blocks(cluster: &TestCluster, earlier: &str, export_name: &str) ->
 }
 
 fn run_documented_step(cluster: &TestCluster, step_index: usize, variables: &str) {
-    let mut blocks = include_str!("../../../../docs/backup.md").split("```sh\n").skip(1);
+    let mut blocks = include_str!("../../../../docs/dirty-bitmaps.md").split("```sh\n").skip(1);
     let (commands, _) = blocks.nth(step_index).unwrap().split_once("```").unwrap();
     cluster.run_script(&format!("qblock() {{ $QBLOCK \"$@\"; }}\n{variables}\n{commands}"));
 }

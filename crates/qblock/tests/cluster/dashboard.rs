@@ -2,7 +2,9 @@
 
 use qblock::launcher::Signal;
 
-use crate::monitoring::{MARKUP_NAME, get_monitor_address, start_cluster_with_data};
+use crate::monitoring::{
+    MARKUP_NAME, add_schedule_and_mirror, get_monitor_address, start_cluster_with_data,
+};
 use crate::support::{Browser, ENTER_KEY, TAB_KEY, wait_until};
 
 fn wait_for_refresh(browser: &Browser) {
@@ -21,6 +23,7 @@ fn shows_usable_space_and_whole_names_as_text() {
         cluster.run(&format!("volume create {name} --size 1M"));
     }
     cluster.run("maintenance hold --rack rack-1 --duration 1h");
+    add_schedule_and_mirror(&cluster);
 
     let browser = Browser::open(get_monitor_address(&cluster));
 
@@ -31,6 +34,8 @@ fn shows_usable_space_and_whole_names_as_text() {
         "Latency, p99",
         "maintenance hold on rack",
         "compositing ok 4 MiB 16 MiB 1",
+        "Schedule yearly compositing ok 365 days",
+        "Mirror compositing overdue 15 min 2 h",
         "10 of 12 volumes",
         MARKUP_NAME,
         &long_name,

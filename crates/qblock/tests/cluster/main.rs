@@ -25,6 +25,7 @@ mod lifecycle;
 mod losses;
 mod monitoring;
 mod node_failures;
+mod protection;
 mod qemu_guest;
 mod real_clients;
 mod reboots;

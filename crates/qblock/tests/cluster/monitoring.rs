@@ -8,6 +8,7 @@ use std::{fs, thread};
 
 use qblock::launcher::Signal;
 use qblock_nbd::ErrorCode;
+use qblock_protocol::message::control::{AdminCommand, PoolCommand};
 use serde_json::json;
 
 use crate::support::{
@@ -54,6 +55,20 @@ pub fn start_cluster_with_data() -> TestCluster {
     let expected = format!("qblock_volume_exclusive_bytes{{volume={MARKUP_NAME:?}}} 4194304.0");
     wait_for_metrics(&cluster, &[&expected, r#"qblock_pool_full{pool="compositing"} 0.0"#]);
     cluster
+}
+
+/// Returns once the monitor has seen both in the pool of [`start_cluster_with_data`].
+pub fn add_schedule_and_mirror(cluster: &TestCluster) {
+    cluster.run("schedule create yearly --pool compositing --every 365days --keep 1");
+    cluster.run_with_admin(async |admin| {
+        let (interval, result) = (Duration::from_mins(15), Some(Ok(Duration::from_hours(2))));
+        let command = PoolCommand::RecordMirrorCycle { interval, result };
+        admin
+            .run_command(AdminCommand::Pool { name: "compositing".into(), command })
+            .await
+            .unwrap();
+    });
+    wait_for_metrics(cluster, &[r#"qblock_mirror_interval_seconds{pool="compositing"} 900.0"#]);
 }
 
 #[test]
@@ -285,6 +300,7 @@ fn raises_gateway_and_latency_alerts_in_prometheus_and_keeps_them_without_leader
 #[ignore = "requires promtool and curl"]
 fn uses_only_exported_metrics_in_valid_alert_rules() {
     let cluster = start_cluster_with_data();
+    add_schedule_and_mirror(&cluster);
 
     cluster.run_script(&format!(
         r#"promtool check rules '{RULES_PATH}'

@@ -4,6 +4,7 @@ mod catalog;
 mod filesystems;
 mod labels;
 mod placement;
+mod protection;
 mod reachability;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,8 @@ pub use self::catalog::CatalogSize;
 use self::filesystems::divide_shared_filesystems;
 use self::labels::list_label_faults;
 use self::placement::count_replica_sets_and_partners;
+pub use self::protection::ProtectionStatus;
+use self::protection::add_schedules_and_mirrors;
 use self::reachability::{find_nodes_with_failed_probes, find_unreachable_nodes};
 use super::coverage::{CopySizes, Coverage};
 use super::health::assess_health;
@@ -70,6 +73,8 @@ pub struct Status {
     pub volume_count: usize,
     #[serde(flatten)]
     pub catalog: CatalogSize,
+    #[serde(flatten)]
+    pub protection: ProtectionStatus,
     /// Some blocks of these volumes, and of their snapshots and clones, can fail to read (R21).
     pub volumes_with_losses: Vec<String>,
     /// Sorted by name, with `node-9` before `node-10`.
@@ -217,6 +222,10 @@ struct Memberships {
 impl Admin {
     /// Asks the nodes directly if the controllers have no leader.
     pub async fn fetch_status(&self) -> Result<Status, AdminError> {
+        Ok(self.add_trash_bytes(self.fetch_leader_or_node_status().await?).await)
+    }
+
+    async fn fetch_leader_or_node_status(&self) -> Result<Status, AdminError> {
         match self.fetch_leader_status().await {
             Err(error @ AdminError::PermissionDenied(_)) => Err(error),
             Err(error) if self.fetch_state_without_leader().await => {
@@ -403,7 +412,8 @@ impl Status {
         });
         self.group_count = state.group_count();
         (self.replica_set_count, self.max_partner_count) = count_replica_sets_and_partners(state);
-        self.volume_count = state.iter_volumes().count();
+        self.protection = ProtectionStatus::from_trash(state);
+        self.volume_count = state.iter_volumes().filter(|volume| volume.trash.is_none()).count();
         let volumes = state.iter_volumes().filter(|volume| !volume.losses.is_empty());
         self.volumes_with_losses = volumes.map(|volume| volume.name.clone()).collect();
         self.availability = Availability::compute(state, |node, group| {
@@ -421,6 +431,7 @@ impl Status {
         self.forecast = Forecast::compute(&self, coverage);
         assess_health(&mut self, state);
         self.activities.extend(self.catalog.format_warning());
+        add_schedules_and_mirrors(&mut self, state);
         self
     }
 }

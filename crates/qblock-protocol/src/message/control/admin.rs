@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::{ProtectionCommand, ReceivedVolume};
 use crate::labels::is_same_host;
 use crate::{AttachEpoch, AttachmentId, Holder, NodeEntry, Role, StateUpdate, VolumeId};
 
@@ -113,6 +114,11 @@ pub enum AdminCommand {
         name: String,
         command: PoolCommand,
     },
+    CreateReceivedVolume(ReceivedVolume),
+    Protection {
+        volume_id: VolumeId,
+        command: ProtectionCommand,
+    },
 }
 
 impl AdminCommand {
@@ -125,7 +131,7 @@ impl AdminCommand {
         }
     }
 
-    /// Returns whether the command records a deletion intent in its volume's entry (R22).
+    /// Returns whether the command can record a deletion intent in its volume's entry (R22).
     pub fn records_deletion_intent(&self) -> bool {
         matches!(
             self,
@@ -136,12 +142,19 @@ impl AdminCommand {
                         | VolumeCommand::Revert { .. },
                     ..
                 }
+                | Self::Protection {
+                    command: ProtectionCommand::Purge { .. }
+                        | ProtectionCommand::DeleteSnapshot { .. }
+                        | ProtectionCommand::FinishReceive { .. }
+                        | ProtectionCommand::AbortReceive { .. },
+                    ..
+                }
         )
     }
 }
 
 /// A `quota_bytes` of zero means no quota.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PoolCommand {
     Create {
         quota_bytes: u64,
@@ -151,13 +164,31 @@ pub enum PoolCommand {
     },
     /// Refused while the pool has volumes.
     Delete,
+    /// Applies to later deletions. Zero makes them permanent.
+    SetTrashRetention {
+        retention: Duration,
+    },
+    CreateSchedule {
+        schedule_name: String,
+        period: Duration,
+        keep_count: u32,
+    },
+    /// Keeps the schedule's snapshots.
+    DeleteSchedule {
+        schedule_name: String,
+    },
+    RecordMirrorCycle {
+        interval: Duration,
+        /// The duration of a cycle that has copied every volume, or why it has not. `None` at its start.
+        result: Option<Result<Duration, String>>,
+    },
 }
 
 /// Unless `is_forced`, a deletion or revert fails with `VolumeOpen` while a client has the volume
 /// open. A forced revert locks the gateways of those clients.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VolumeCommand {
-    /// Deletes the volume with its snapshots. Refused while it has clones.
+    /// Deletes the volume with its snapshots, or moves it to its pool's trash. Refused while it has clones.
     Delete {
         is_forced: bool,
     },

@@ -116,6 +116,22 @@ pub enum ControlError {
          gateway that runs it"
     )]
     AmbiguousSource { name: String, source_names: Vec<String> },
+    #[error(
+        "volume {name:?} is protected; to delete it, first run `qblock volume set {} --protected false`",
+        quote(.name)
+    )]
+    VolumeProtected { name: String },
+    #[error(
+        "volume {name:?} is receiving a snapshot; wait for that to end, or for a few seconds if its \
+         process was killed"
+    )]
+    VolumeReceiving { name: String },
+    #[error("the trash has no volume {name:?}; see `qblock trash list`")]
+    NotInTrash { name: String },
+    #[error("schedule {name:?} already exists, in pool {pool_name:?}")]
+    ScheduleExists { name: String, pool_name: String },
+    #[error("no schedule is named {name:?}; see `qblock schedule list`")]
+    ScheduleNotFound { name: String },
 }
 
 /// Why one replica set change did not start.

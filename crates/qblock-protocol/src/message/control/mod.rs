@@ -11,6 +11,7 @@ mod losses;
 mod node;
 mod pool;
 mod process;
+mod protection;
 mod recovery;
 mod status;
 
@@ -44,6 +45,7 @@ pub use self::pool::{ListPools, PoolStatus};
 pub use self::process::{
     GatewayReport, ListProcesses, ProcessReport, ProcessStatus, ReportProcess, VolumeTraffic,
 };
+pub use self::protection::{ProtectionCommand, ReceivedSnapshot, ReceivedVolume};
 pub use self::recovery::{BeginRebuild, PrepareRebuild, RemoveController, RestoreState};
 pub use self::status::{
     ClusterStatus, ControllerInfo, ControllerList, GetRateWindow, GetStatus, Hold, ListControllers,

@@ -273,6 +273,32 @@ function renderPools({ status, pool_names }) {
   renderTable("pools", ["Pool", "State", "Stored", "Quota", "Volumes"], rows);
 }
 
+function renderProtection({ status }) {
+  const createRow = (task, pool, fault, periodSeconds, ageSeconds) => [
+    task,
+    pool,
+    createElement("span", { class: `state ${fault ? "degraded" : "ok"}` }, fault || "ok"),
+    formatDuration(periodSeconds),
+    ageSeconds === null ? "none yet" : formatDuration(Math.max(ageSeconds, 1)),
+  ];
+  const schedules = status.schedules.map((schedule) => {
+    const fault = schedule.pause_reason ? "paused" : schedule.overdue_volume_count > 0 && "overdue";
+    const { name, pool, period_seconds, snapshot_age_seconds } = schedule;
+    return createRow(`Schedule ${name}`, pool, fault, period_seconds, snapshot_age_seconds);
+  });
+  const mirrors = status.mirrors.map((mirror) => {
+    const fault = mirror.is_overdue ? "overdue" : mirror.error && "failed";
+    const ageSeconds = mirror.last_cycle_unix_seconds === null ? null : mirror.lag_seconds;
+    return createRow("Mirror", mirror.pool, fault, mirror.interval_seconds, ageSeconds);
+  });
+  const rows = [...schedules, ...mirrors];
+  const { trash_bytes, trash_volume_count } = status;
+  document.getElementById("protection-section").hidden = rows.length + trash_volume_count === 0;
+  renderTable("protection", ["Task", "Pool", "State", "Every", "Age of last snapshot or cycle"], rows);
+  const note = `Trash: ${formatBytes(trash_bytes)} in ${formatNumber(trash_volume_count)} volume(s).`;
+  setChildren("trash-note", trash_volume_count > 0 ? note : "");
+}
+
 function describeVolumeTable({ volumes, status, unreachable_node_count, unmeasured_group_count, is_usage_measured }) {
   if (unreachable_node_count === null) return "Not measured yet.";
   if (!is_usage_measured) return "Unknown, because no node answered.";
@@ -337,7 +363,8 @@ async function refreshPage() {
     latestData = { ...data, time: Date.now() - 1000 * data.age_seconds };
     const { health, reasons, activities } = data.status;
     renderHealth(health, health, reasons, [...listNotices(data), ...activities]);
-    for (const render of [renderTiles, renderRacks, renderNodes, renderPools, renderVolumes]) render(data);
+    const sections = [renderTiles, renderRacks, renderNodes, renderPools, renderProtection, renderVolumes];
+    for (const render of sections) render(data);
     setChildren("charts", ...CHARTS.map((chart) => drawTimeSeries(data.history, chart)));
     main.hidden = false;
   }

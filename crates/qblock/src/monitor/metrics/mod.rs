@@ -1,6 +1,7 @@
 //! The Prometheus metrics of the cluster and of all its processes.
 
 mod encoding;
+mod protection;
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,7 @@ pub(super) fn render_metrics(samples: &Samples) -> String {
     if let Ok(observation) = &samples.latest {
         let status = &observation.status;
         metrics.add_cluster(status);
+        metrics.add_protection(&status.protection);
         metrics.add_limits(&observation.settings);
         status.nodes.iter().for_each(|node| metrics.add_node(node));
         status.pools.iter().for_each(|pool| metrics.add_pool(pool));

@@ -1,0 +1,126 @@
+//! Creating and deleting snapshot schedules, and how far each has been followed.
+
+use std::time::Duration;
+
+use qblock_protocol::message::control::{AdminCommand, ControlError, PoolCommand};
+use qblock_protocol::{ClusterState, Schedule};
+use serde::Serialize;
+
+use super::{Admin, AdminError, Health, Status};
+
+/// A pool's schedules pause at this part of its quota.
+const MAX_QUOTA_PERCENT: u128 = 90;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ScheduleStatus {
+    pub name: String,
+    pub pool: String,
+    pub period_seconds: u64,
+    pub keep_count: u32,
+    pub volume_count: usize,
+    /// The newest snapshot of any volume.
+    pub last_snapshot_unix_seconds: Option<u64>,
+    /// Of the volume whose newest snapshot is the oldest. Volumes without one do not count.
+    pub snapshot_age_seconds: Option<u64>,
+    /// Volumes without a snapshot from the last two periods, once the schedule is that old.
+    pub overdue_volume_count: usize,
+    /// The next time at which any volume is due.
+    pub next_unix_seconds: Option<u64>,
+    /// Set while the schedule creates no snapshots, because they make overwrites need space.
+    pub pause_reason: Option<String>,
+}
+
+impl Admin {
+    pub async fn create_schedule(
+        &self,
+        name: &str,
+        pool_name: &str,
+        period: Duration,
+        keep_count: u32,
+    ) -> Result<(), AdminError> {
+        let command =
+            PoolCommand::CreateSchedule { schedule_name: name.into(), period, keep_count };
+        self.run_command(AdminCommand::Pool { name: pool_name.into(), command }).await.map(drop)
+    }
+
+    /// Keeps the schedule's snapshots.
+    pub async fn delete_schedule(&self, name: &str) -> Result<(), AdminError> {
+        let pool_name = (self.fetch_state().await?.pools().iter())
+            .find_map(|(pool_name, it)| it.schedules.contains_key(name).then(|| pool_name.clone()))
+            .ok_or_else(|| ControlError::ScheduleNotFound { name: name.into() })?;
+        let command = PoolCommand::DeleteSchedule { schedule_name: name.into() };
+        self.run_command(AdminCommand::Pool { name: pool_name, command }).await.map(drop)
+    }
+
+    pub async fn list_schedules(&self) -> Result<Vec<ScheduleStatus>, AdminError> {
+        Ok(self.fetch_status().await?.protection.schedules)
+    }
+}
+
+/// `status` must have its `health`, `capacity` and `pools`.
+pub(super) fn summarize_schedules(
+    status: &Status,
+    state: &ClusterState,
+    unix_seconds: u64,
+) -> Vec<ScheduleStatus> {
+    let schedules = state.pools().iter().flat_map(|(pool_name, pool)| {
+        pool.schedules.iter().map(move |(name, schedule)| ScheduleStatus {
+            pause_reason: explain_pause(status, state, pool_name),
+            ..summarize_schedule(state, pool_name, name, schedule, unix_seconds)
+        })
+    });
+    schedules.collect()
+}
+
+fn summarize_schedule(
+    state: &ClusterState,
+    pool_name: &str,
+    name: &str,
+    schedule: &Schedule,
+    unix_seconds: u64,
+) -> ScheduleStatus {
+    let Schedule { period_seconds, keep_count, created_unix_seconds } = *schedule;
+    let volumes = Vec::from_iter(
+        (state.iter_volumes())
+            .filter(|it| it.pool.as_deref() == Some(pool_name) && it.is_scheduled()),
+    );
+    let snapshot_times = Vec::from_iter(volumes.iter().map(|volume| {
+        volume.iter_scheduled_snapshots(name).last().map(|snapshot| snapshot.created_unix_seconds)
+    }));
+    let is_overdue = |time: &&Option<u64>| {
+        time.unwrap_or(0).max(created_unix_seconds) + 2 * period_seconds < unix_seconds
+    };
+    let due_times =
+        volumes.iter().map(|volume| schedule.compute_due_time(name, volume, unix_seconds));
+    ScheduleStatus {
+        name: name.into(),
+        pool: pool_name.into(),
+        period_seconds,
+        keep_count,
+        volume_count: volumes.len(),
+        last_snapshot_unix_seconds: snapshot_times.iter().flatten().max().copied(),
+        snapshot_age_seconds: (snapshot_times.iter().flatten().min())
+            .map(|&time| unix_seconds.saturating_sub(time)),
+        overdue_volume_count: snapshot_times.iter().filter(is_overdue).count(),
+        next_unix_seconds: due_times.min().map(|time| time + period_seconds),
+        pause_reason: None,
+    }
+}
+
+fn explain_pause(status: &Status, state: &ClusterState, pool_name: &str) -> Option<String> {
+    let settings = state.settings();
+    let is_above_high_water = (status.capacity.stored_bytes.zip(status.capacity.usable_bytes))
+        .is_some_and(|(stored_bytes, usable_bytes)| {
+            stored_bytes as f64 * settings.write_limit > usable_bytes as f64 * settings.high_water
+        });
+    if is_above_high_water || status.health == Health::Full {
+        return Some("the cluster is above high water; free space or add nodes".into());
+    }
+    let pool = status.pools.iter().find(|pool| pool.name == pool_name)?;
+    let (used_bytes, quota_bytes) = (u128::from(pool.used_bytes?), u128::from(pool.quota_bytes?));
+    (100 * used_bytes >= MAX_QUOTA_PERCENT * quota_bytes).then(|| {
+        format!(
+            "the pool has used {MAX_QUOTA_PERCENT}% of its quota; free space or raise the quota"
+        )
+    })
+}

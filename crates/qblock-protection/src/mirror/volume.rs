@@ -1,0 +1,282 @@
+//! One volume's part of a cycle.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use qblock_client::DifferenceBase;
+use qblock_client::admin::AdminError;
+use qblock_protocol::message::control::{ControlError, ProtectionCommand, VolumeCommand};
+use qblock_protocol::{
+    LayerId, Parent, Replica, ReplicaRole, SnapshotCreator, VolumeEntry, VolumeId,
+};
+
+use super::plan::{Pair, format_snapshot_prefix};
+use super::{Cycle, Task};
+use crate::site::{Site, find_snapshot_content, is_present};
+use crate::source::SnapshotSource;
+use crate::target::{Destination, MirrorStep, SnapshotTarget, create_divergence_error};
+
+/// Leaves space for a suffix within the limit of a volume's name.
+const MAX_RENAMED_BYTES: usize = 112;
+
+impl Cycle<'_> {
+    /// Returns whether the target has received a new mirror snapshot.
+    pub(super) async fn run_task(&self, volume_id: VolumeId, task: &Task) -> Result<bool> {
+        let Ok(source) = self.source.get_volume(volume_id) else { return Ok(false) };
+        let result = match task.is_in_pool {
+            true => self.copy_volume(&source).await,
+            false => self.copy_parent(&source, task).await.map(|()| false),
+        };
+        if result.is_err() && self.is_deleted(volume_id, None).await {
+            return Ok(false);
+        }
+        result.with_context(|| format!("cannot mirror volume {:?}", source.name))
+    }
+
+    async fn copy_volume(&self, source: &VolumeEntry) -> Result<bool> {
+        let (volume_id, target) = (source.volume_id, self.find_replica(source));
+        if target.as_ref().is_some_and(|target| target.replica.is_none()) {
+            // After a planned switch, the mirror of the other direction takes over.
+            ensure!(
+                source.replica.is_some(),
+                "it is writable at both sites; stop its guest at the site whose writes can go, and run \
+                 `qblock mirror resync` there"
+            );
+            return Ok(false);
+        }
+        let pair = Pair::new(source, target.as_deref(), self.link_id);
+        if pair.has_diverged() {
+            return Err(create_divergence_error(&source.name));
+        }
+        // This bounds the space that a stalled mirror retains at the source.
+        delete_snapshots(&self.source, volume_id, pair.list_expired_source_layers()).await?;
+        let name = format!("{}{:08x}", format_snapshot_prefix(self.link_id), rand::random::<u32>());
+        let command = ProtectionCommand::CreateMirrorSnapshot { snapshot_name: name.clone() };
+        self.source.admin.run_protection_command(volume_id, command).await?;
+
+        let (source, target) = self.get_entries(volume_id)?;
+        let last_layer_id =
+            source.find_snapshot(&name).context("its snapshot was deleted")?.layer_id;
+        let pair = Pair::new(&source, target.as_deref(), self.link_id);
+        for layer_id in pair.list_missing_layers(last_layer_id) {
+            let result = self.copy_snapshot(volume_id, layer_id).await;
+            if result.is_err()
+                && (layer_id == last_layer_id || !self.is_deleted(volume_id, Some(layer_id)).await)
+            {
+                return result.map(|()| false);
+            }
+        }
+        self.copy_settings(volume_id).await?;
+        self.delete_expired_snapshots(volume_id).await?;
+        Ok(true)
+    }
+
+    /// Copies only the snapshots that the pool's clones need, of a volume that this mirror does not follow.
+    async fn copy_parent(&self, source: &VolumeEntry, task: &Task) -> Result<()> {
+        for &layer_id in &task.parent_layer_ids {
+            let (source, target) = self.get_entries(source.volume_id)?;
+            let pair = Pair::new(&source, target.as_deref(), self.link_id);
+            if pair.has_copy(layer_id) {
+                continue;
+            }
+            if target.as_ref().is_some_and(|it| it.replica.is_some()) && pair.has_diverged() {
+                return Err(create_divergence_error(&source.name));
+            }
+            self.copy_snapshot(source.volume_id, layer_id).await?;
+        }
+        Ok(())
+    }
+
+    async fn copy_snapshot(&self, volume_id: VolumeId, layer_id: LayerId) -> Result<()> {
+        if !self.free_names(volume_id, layer_id).await? {
+            return Ok(());
+        }
+        let (source, target) = self.get_entries(volume_id)?;
+        let snapshot = source.find_layer_snapshot(layer_id).context("the snapshot was deleted")?;
+        let pair = Pair::new(&source, target.as_deref(), self.link_id);
+        let (base, destination) = match target.clone() {
+            Some(volume) => {
+                let (base_layer_id, copy_layer_id) = pair.select_base(snapshot).unzip();
+                let base = base_layer_id.map_or(DifferenceBase::Zeros, DifferenceBase::Snapshot);
+                (base, Destination::Existing { volume, base_layer_id: copy_layer_id })
+            }
+            None => {
+                let parent = self.find_parent_copy(&source)?;
+                let base = parent.map_or(DifferenceBase::Zeros, |_| DifferenceBase::Parent);
+                let (name, pool) = (source.name.clone(), source.pool.clone());
+                (base, Destination::New { name, pool, parent })
+            }
+        };
+        let is_final = snapshot.creator == SnapshotCreator::Mirror
+            && matches!(
+                source.replica.map(|replica| replica.role),
+                Some(ReplicaRole::Demoted { head_layer_id }) if head_layer_id <= layer_id
+            );
+        let role = if is_final { ReplicaRole::Synchronized } else { ReplicaRole::Following };
+        let step = MirrorStep {
+            replica: Replica { role, link_id: self.link_id },
+            lineage_id: source.compute_lineage_id(),
+            creator: snapshot.creator,
+            keeps_head: pair.has_later_copy(layer_id),
+        };
+        let reader = SnapshotSource::open(&self.source, source.clone(), snapshot, base).await?;
+        let changes = reader.read_changes().and_then(async |change| {
+            self.wait_for_bandwidth(change.parts.iter().map(Bytes::len).sum()).await;
+            Ok(change)
+        });
+        let writer =
+            SnapshotTarget { site: &self.target, header: &reader.header, mirror: Some(step) };
+        let result = writer.receive_changes(destination, changes).await;
+        reader.close().await;
+        self.copied_bytes.set(self.copied_bytes.get() + result?);
+        Ok(())
+    }
+
+    /// Prepares the target for the snapshot at `layer_id`. Returns `false` if a snapshot that must stay has
+    /// its name.
+    async fn free_names(&self, volume_id: VolumeId, layer_id: LayerId) -> Result<bool> {
+        let (source, target) = self.get_entries(volume_id)?;
+        let Some(target) = target else {
+            if let Some(pool_name) = &source.pool {
+                self.create_pool(pool_name).await?;
+            }
+            return self.free_volume_name(&source.name).await.map(|()| true);
+        };
+        let snapshot = source.find_layer_snapshot(layer_id).context("the snapshot was deleted")?;
+        let Some(other) = target.find_snapshot(&snapshot.name) else { return Ok(true) };
+        if Pair::new(&source, Some(&target), self.link_id).is_copy_of_deleted(other) {
+            delete_snapshots(&self.target, target.volume_id, vec![other.layer_id]).await?;
+        }
+        let is_free =
+            self.target.get_volume(target.volume_id)?.find_snapshot(&other.name).is_none();
+        if !is_free {
+            let (volume, snapshot) = (&target.name, &other.name);
+            tracing::warn!(
+                volume,
+                snapshot,
+                "skipping a snapshot whose name the replica has for another"
+            );
+        }
+        Ok(is_free)
+    }
+
+    /// Renames the replica of a renamed or deleted volume that has `name`.
+    async fn free_volume_name(&self, name: &str) -> Result<()> {
+        let Some(other) = self.target.get_state().find_volume(name).cloned() else { return Ok(()) };
+        ensure!(
+            other.replica.is_some_and(|replica| replica.link_id == self.link_id),
+            "this site has an unrelated volume of that name; rename or delete it"
+        );
+        let prefix = &name[..name.floor_char_boundary(MAX_RENAMED_BYTES)];
+        self.rename_replica(&other, format!("{prefix}.old-{}", other.volume_id)).await
+    }
+
+    async fn rename_replica(&self, replica: &VolumeEntry, new_name: String) -> Result<()> {
+        // No gateway can be writing to a replica.
+        let command = VolumeCommand::ForceRename { new_name };
+        Ok(self.target.admin.change_volume(&replica.name, command).await?)
+    }
+
+    /// Returns `None` if `source` has no parent, or a loss has changed the parent or its copy.
+    fn find_parent_copy(&self, source: &VolumeEntry) -> Result<Option<Parent>> {
+        let Some((parent, snapshot)) = self.source.find_parent(source.parent) else {
+            return Ok(None);
+        };
+        let content_id = parent.compute_snapshot_identity(&snapshot).content_id;
+        let replica = self.find_replica(&parent);
+        let copy = replica.as_ref().and_then(|replica| {
+            let layer_id = find_snapshot_content(replica, content_id)?.layer_id;
+            Some(Parent { volume_id: replica.volume_id, layer_id })
+        });
+        if copy.is_none() && !Pair::new(&parent, replica.as_deref(), 0).has_copy(snapshot.layer_id)
+        {
+            bail!(
+                "its parent {:?} is not copied yet",
+                format!("{}@{}", parent.name, snapshot.name)
+            );
+        }
+        Ok(copy)
+    }
+
+    async fn copy_settings(&self, volume_id: VolumeId) -> Result<()> {
+        let (source, target) = self.get_entries(volume_id)?;
+        let (target, admin) = (target.context("its replica was deleted")?, &self.target.admin);
+        if (source.limits, &source.pool) != (target.limits, &target.pool) {
+            let command = VolumeCommand::Set {
+                max_iops: Some(source.limits.max_iops.unwrap_or(0)),
+                max_bandwidth: Some(source.limits.max_bandwidth.unwrap_or(0)),
+                pool: Some(Some(self.mirror.pool_name.clone())),
+            };
+            admin.change_volume(&target.name, command).await?;
+        }
+        // A protection that was set at this site stays.
+        if source.is_protected && !target.is_protected {
+            let command = ProtectionCommand::SetProtected { is_protected: true };
+            admin.run_protection_command(target.volume_id, command).await?;
+        }
+        if source.name != target.name {
+            self.free_volume_name(&source.name).await?;
+            // Another task can have renamed it meanwhile.
+            self.rename_replica(&*self.target.get_volume(target.volume_id)?, source.name.clone())
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn delete_expired_snapshots(&self, volume_id: VolumeId) -> Result<()> {
+        let (source, target) = self.get_entries(volume_id)?;
+        let Some(target) = target.filter(|target| target.replica.is_some()) else { return Ok(()) };
+        let pair = Pair::new(&source, Some(&target), self.link_id);
+        // Another mirror can have received a snapshot that the cached state of the source lacks.
+        if !pair.has_diverged() {
+            delete_snapshots(&self.target, target.volume_id, pair.list_expired_target_layers())
+                .await?;
+            delete_snapshots(&self.source, volume_id, pair.list_expired_source_layers()).await?;
+        }
+        Ok(())
+    }
+
+    fn get_entries(
+        &self,
+        volume_id: VolumeId,
+    ) -> Result<(Arc<VolumeEntry>, Option<Arc<VolumeEntry>>)> {
+        let source = self.source.get_volume(volume_id)?;
+        let target = self.find_replica(&source);
+        Ok((source, target))
+    }
+
+    /// Finds the target's volume that stems from `source`, or from which `source` stems.
+    fn find_replica(&self, source: &VolumeEntry) -> Option<Arc<VolumeEntry>> {
+        let (state, lineage_id) = (self.target.get_state(), source.compute_lineage_id());
+        let is_related = |volume: &&Arc<VolumeEntry>| {
+            is_present(volume) && volume.compute_lineage_id() == lineage_id
+        };
+        (state.find_volume(&source.name).filter(is_related))
+            .or_else(|| state.iter_volumes().find(is_related))
+            .cloned()
+    }
+
+    /// Returns whether the source's volume, or its snapshot at `layer_id`, is known to be deleted.
+    async fn is_deleted(&self, volume_id: VolumeId, layer_id: Option<LayerId>) -> bool {
+        self.source.admin.merge_leader_state().await.is_ok()
+            && !self.source.get_volume(volume_id).is_ok_and(|volume| {
+                layer_id.is_none_or(|layer_id| volume.find_layer_snapshot(layer_id).is_some())
+            })
+    }
+}
+
+/// Keeps the snapshots that have clones.
+async fn delete_snapshots(site: &Site, volume_id: VolumeId, layer_ids: Vec<LayerId>) -> Result<()> {
+    for layer_id in layer_ids {
+        let command = ProtectionCommand::DeleteSnapshot { layer_id };
+        match site.admin.run_protection_command(volume_id, command).await {
+            Err(AdminError::Refused(
+                ControlError::HasClones { .. } | ControlError::SnapshotNotFound { .. },
+            )) => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! One session with one cluster.
+
+use std::cell::Ref;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::Result;
+use qblock_client::admin::Admin;
+use qblock_client::{Client, ClientConfig, ClientKind};
+use qblock_protocol::message::control::ControlError;
+use qblock_protocol::{ClusterState, Parent, Snapshot, VolumeEntry, VolumeId};
+
+pub(crate) struct Site {
+    pub admin: Admin,
+    pub client: Client,
+}
+
+impl Site {
+    /// No other client may ever use the cluster view of `admin`.
+    pub fn new(admin: Admin, name: &str, kind: ClientKind) -> Self {
+        // A copy reads each block once, and knows which.
+        let (name, block_cache_bytes, read_ahead_bytes) = (name.into(), 0, 0);
+        let config =
+            ClientConfig { name, kind, block_cache_bytes, read_ahead_bytes, ..Default::default() };
+        Self { client: Client::new(Rc::clone(admin.cluster()), config), admin }
+    }
+
+    /// The borrow must end before the next `await`.
+    pub fn get_state(&self) -> Ref<'_, ClusterState> {
+        self.admin.cluster().state()
+    }
+
+    /// Returns the cached entry, unless the volume was deleted or moved to the trash.
+    pub fn get_volume(&self, volume_id: VolumeId) -> Result<Arc<VolumeEntry>> {
+        let volume = self.get_state().get_volume(volume_id).filter(|it| is_present(it)).cloned();
+        Ok(volume.ok_or(ControlError::VolumeDeleted { volume_id })?)
+    }
+
+    /// Returns the volume and the snapshot that `parent` refers to.
+    pub fn find_parent(&self, parent: Option<Parent>) -> Option<(Arc<VolumeEntry>, Snapshot)> {
+        let volume = self.get_volume(parent?.volume_id).ok()?;
+        let snapshot = volume.find_layer_snapshot(parent?.layer_id)?.clone();
+        Some((volume, snapshot))
+    }
+
+    /// Finds a snapshot of any volume that has the content `content_id`. It prefers a received one, so that
+    /// a restore beside the original does not depend on that.
+    pub fn find_content(&self, content_id: u64) -> Option<Parent> {
+        let state = self.get_state();
+        let copies =
+            (state.iter_volumes().filter(|volume| is_present(volume))).filter_map(|volume| {
+                Some((volume.volume_id, find_snapshot_content(volume, content_id)?))
+            });
+        let (volume_id, snapshot) = copies.max_by_key(|(_, snapshot)| snapshot.origin.is_some())?;
+        Some(Parent { volume_id, layer_id: snapshot.layer_id })
+    }
+}
+
+pub(crate) fn is_present(volume: &VolumeEntry) -> bool {
+    volume.trash.is_none() && !volume.is_deleting()
+}
+
+pub(crate) fn find_snapshot_content(volume: &VolumeEntry, content_id: u64) -> Option<&Snapshot> {
+    volume
+        .iter_live_snapshots()
+        .find(|it| volume.compute_snapshot_identity(it).content_id == content_id)
+}

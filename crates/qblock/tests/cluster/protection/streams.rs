@@ -1,0 +1,133 @@
+//! `snapshot send` and `snapshot receive`.
+
+use std::fs;
+use std::io::Write;
+use std::process::Stdio;
+
+use super::{
+    BLOCK, SMALL_CLUSTER, assert_same_image, export_image, list_names, list_snapshot_names,
+    trim_data, write_data,
+};
+use crate::support::{KillOnDrop, MIB, TestCluster, TestVolume, wait_until};
+
+#[track_caller]
+fn send_stream(cluster: &TestCluster, arguments: &str) -> Vec<u8> {
+    let output = cluster.create_command(&format!("snapshot send {arguments}")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+/// Returns the error message of a failure.
+fn receive_stream(cluster: &TestCluster, name: &str, stream: &[u8]) -> Result<(), String> {
+    let path = cluster.resolve_path("input.stream");
+    fs::write(&path, stream).unwrap();
+    let mut command = cluster.create_command(&format!("snapshot receive {name}"));
+    let output = command.stdin(fs::File::open(path).unwrap()).output().unwrap();
+    output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+}
+
+#[track_caller]
+fn assert_refused(cluster: &TestCluster, name: &str, stream: &[u8], expected_text: &str) {
+    let error = receive_stream(cluster, name, stream).unwrap_err();
+    assert!(error.contains(expected_text), "error={error}");
+}
+
+#[test]
+fn restores_chain_with_trims_revert_resize_and_clone_exactly() {
+    let cluster = TestCluster::start(SMALL_CLUSTER);
+    let copy_snapshot = |name: &str, base: &str| {
+        let stream = send_stream(&cluster, &format!("{name} {base}"));
+        receive_stream(&cluster, &format!("copy-{}", name.split('@').next().unwrap()), &stream)
+            .unwrap();
+        stream.len()
+    };
+    cluster.run("volume create disk --size 8388000");
+    write_data(&cluster, "disk", 0, 5 * MIB + 700);
+    cluster.run("snapshot create disk@full");
+    write_data(&cluster, "disk", 4 * MIB, 3 * MIB);
+    trim_data(&cluster, "disk", BLOCK + 4096, 5 * BLOCK);
+    cluster.run("snapshot create disk@trimmed");
+    cluster.run_until_success("snapshot revert disk@full --yes");
+    cluster.run("volume resize disk --size 16MiB");
+    write_data(&cluster, "disk", 15 * MIB + 1, 100);
+    cluster.run("snapshot create disk@grown");
+    cluster.run("volume clone disk@trimmed clone");
+    trim_data(&cluster, "clone", 2 * MIB, MIB);
+    write_data(&cluster, "clone", 0, 4096);
+    cluster.run("snapshot create clone@own");
+
+    copy_snapshot("disk@full", "");
+    let trimmed_bytes = copy_snapshot("disk@trimmed", "--from disk@full");
+    copy_snapshot("disk@grown", "--from disk@trimmed");
+    let clone_bytes = copy_snapshot("clone@own", "--from disk@trimmed");
+
+    assert!((3 * MIB..4 * MIB).contains(&trimmed_bytes), "trimmed_bytes={trimmed_bytes}");
+    assert!(clone_bytes < 2 * BLOCK, "clone_bytes={clone_bytes}");
+    for name in ["disk@full", "disk@trimmed", "disk@grown", "disk", "clone@own"] {
+        assert_same_image((&cluster, name), (&cluster, &format!("copy-{name}")));
+    }
+    assert_eq!(cluster.run_json("volume info copy-clone")["parent"], "copy-disk@trimmed");
+    // A base that is not the copy's latest snapshot, and a flatten between the two snapshots.
+    cluster.run("volume flatten clone");
+    trim_data(&cluster, "clone", 0, 2 * MIB);
+    cluster.run("snapshot create clone@flat");
+    cluster.run("snapshot create disk@last");
+    copy_snapshot("clone@flat", "--from clone@own");
+    copy_snapshot("disk@last", "--from disk@full");
+    for name in ["clone@flat", "disk@last"] {
+        assert_same_image((&cluster, name), (&cluster, &format!("copy-{name}")));
+    }
+    write_data(&cluster, "copy-disk", 0, BLOCK);
+}
+
+#[test]
+fn changes_nothing_after_damaged_stream_wrong_base_or_kill() {
+    let cluster = TestCluster::start(SMALL_CLUSTER);
+    cluster.run("volume create disk --size 16MiB");
+    for name in ["first", "second"] {
+        write_data(&cluster, "disk", 0, 8 * MIB);
+        cluster.run(&format!("snapshot create disk@{name}"));
+    }
+    let full = send_stream(&cluster, "disk@first");
+    let increment = send_stream(&cluster, "disk@second --from disk@first");
+    let mut damaged = increment.clone();
+    damaged[6 * MIB] ^= 1;
+    // Another snapshot with the base's name.
+    cluster.run("snapshot delete disk@first --yes");
+    cluster.run("snapshot create disk@first");
+    cluster.run("snapshot create disk@third");
+    let other_increment = send_stream(&cluster, "disk@third --from disk@first");
+
+    assert_refused(&cluster, "copy", &full[..full.len() - 1], "truncated");
+    assert_refused(&cluster, "copy", &increment, "needs its base");
+    assert_eq!(list_names(&cluster.run_json("volume list")), ["disk", "quickstart"]);
+    receive_stream(&cluster, "copy", &full).unwrap();
+    let image = export_image(&cluster, "copy");
+    assert_refused(&cluster, "copy", &full, "already exists");
+    assert_refused(&cluster, "copy", &damaged, "damaged");
+    assert_refused(&cluster, "copy", &other_increment, "base \"disk@first\" is not");
+    let mut command = cluster.create_command("snapshot receive copy");
+    let mut receiver = KillOnDrop(command.stdin(Stdio::piped()).spawn().unwrap());
+    receiver.0.stdin.as_ref().unwrap().write_all(&increment[..6 * MIB]).unwrap();
+    let read_info = || cluster.run_json("volume info copy");
+    wait_until(read_info, |info| !info["holder"].is_null());
+    assert!(TestVolume::connect(&cluster.get_gateway_address(0), "copy").is_err());
+    cluster.assert_fails("snapshot create copy@partial", "is receiving");
+    receiver.0.kill().unwrap();
+
+    cluster.run_until_success("volume export copy image.raw --force");
+    assert!(
+        export_image(&cluster, "copy") == image && export_image(&cluster, "copy@first") == image
+    );
+    wait_until(read_info, |info| info["snapshots"] == serde_json::json!(["first"]));
+    write_data(&cluster, "copy", 12 * MIB, 512);
+    let written_image = export_image(&cluster, "copy");
+    cluster.run_until_success("volume detach copy");
+    assert_refused(&cluster, "copy", &increment, "was written after its latest snapshot");
+    assert!(export_image(&cluster, "copy") == written_image);
+    cluster.run("snapshot create copy@own");
+    receive_stream(&cluster, "copy", &increment).unwrap();
+    assert_eq!(list_snapshot_names(&cluster, "copy"), ["first", "own", "second"]);
+    assert_same_image((&cluster, "disk@second"), (&cluster, "copy"));
+    assert!(export_image(&cluster, "copy@own") == written_image);
+}
