@@ -1,6 +1,7 @@
 //! Page-aligned buffers for direct I/O, recycled through a bounded pool per thread.
 
 use std::cell::RefCell;
+use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 use std::{fmt, mem};
 
@@ -23,6 +24,8 @@ struct Page([u8; ALIGNMENT_BYTES]);
 struct Pool {
     size_classes: [Vec<Box<[Page]>>; SIZE_CLASS_COUNT],
     page_count: usize,
+    /// Sum of the thread's [`BufferPoolExtension`]s.
+    extension_pages: usize,
 }
 
 thread_local! {
@@ -44,16 +47,46 @@ impl Pool {
 
     fn return_pages(&mut self, pages: Box<[Page]>) {
         let class_index = pages.len().next_power_of_two().ilog2() as usize;
-        if class_index < SIZE_CLASS_COUNT && self.page_count + pages.len() <= MAX_POOLED_PAGES {
+        if class_index < SIZE_CLASS_COUNT
+            && self.page_count + pages.len() <= MAX_POOLED_PAGES + self.extension_pages
+        {
             self.page_count += pages.len();
             self.size_classes[class_index].push(pages);
         }
+    }
+
+    fn clear(&mut self) {
+        *self = Self { extension_pages: self.extension_pages, ..Self::default() };
+    }
+}
+
+/// Lets the calling thread's pool hold more memory until it is dropped. A caller that frees many
+/// large buffers at once then reuses them, instead of allocating and zeroing new ones.
+pub struct BufferPoolExtension {
+    page_count: usize,
+    thread_affinity: PhantomData<*const ()>,
+}
+
+impl BufferPoolExtension {
+    pub fn new(length_bytes: usize) -> Self {
+        let page_count = length_bytes / ALIGNMENT_BYTES;
+        POOL.with_borrow_mut(|pool| pool.extension_pages += page_count);
+        Self { page_count, thread_affinity: PhantomData }
+    }
+}
+
+impl Drop for BufferPoolExtension {
+    fn drop(&mut self) {
+        POOL.with_borrow_mut(|pool| {
+            pool.extension_pages -= self.page_count;
+            pool.clear();
+        });
     }
 }
 
 /// Frees the calling thread's unused buffers, and returns its free heap memory to the kernel.
 pub fn release_unused_memory() {
-    POOL.take();
+    POOL.with_borrow_mut(Pool::clear);
     crate::write_arena::clear_write_arena();
     // mimalloc otherwise does this only after thousands of further allocations.
     #[cfg(feature = "mimalloc")]

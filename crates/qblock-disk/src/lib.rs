@@ -23,7 +23,7 @@ mod write_arena;
 
 #[cfg(feature = "mimalloc")]
 pub use allocator::CachingAllocator;
-pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer, release_unused_memory};
+pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer, BufferPoolExtension, release_unused_memory};
 pub use directory::{Backend, create_private_directory, open_disk};
 pub use interface::{Disk, Durability, File, IoFuture, MAX_DURABLE_WRITES, is_medium_error};
 pub use mapped_record::MappedRecord;

@@ -1,11 +1,15 @@
 //! Parameters of a store.
 
+use std::num::NonZero;
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use qblock_protocol::{BLOCK_BYTES, ClusterId};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
+/// A start takes one thread for each million slots. More than this many would wait for the disk.
+const MAX_LOAD_THREADS: u64 = 8;
 /// A group's map entry, and its share of the node entries and the catalog.
 const SNAPSHOT_BYTES_PER_GROUP: u64 = 32;
 
@@ -39,6 +43,8 @@ pub struct StoreConfig {
     pub payload_cache_bytes: u64,
     /// Delay after which log entries that nobody waits for, such as commit marks, are synced.
     pub lazy_sync_delay: Duration,
+    /// Threads that build the index at a start, at least 1. The index does not depend on it.
+    pub load_thread_count: usize,
 }
 
 impl StoreConfig {
@@ -66,6 +72,8 @@ impl StoreConfig {
             table_cache_bytes: (quota_bytes / 256).min(32 * MIB),
             payload_cache_bytes: (quota_bytes / 8).min(256 * MIB),
             lazy_sync_delay: Duration::from_secs(1),
+            load_thread_count: ((quota_bytes >> 36).clamp(1, MAX_LOAD_THREADS) as usize)
+                .min(available_parallelism().map_or(1, NonZero::get)),
         }
     }
 

@@ -10,6 +10,7 @@ mod engine;
 mod error;
 mod format;
 mod index;
+mod parallel;
 mod report;
 mod reservation;
 mod scope;

@@ -7,15 +7,15 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use futures::{StreamExt, stream};
-use qblock_disk::{AlignedBuffer, Disk};
+use futures::{StreamExt, TryStreamExt, stream};
+use qblock_disk::{AlignedBuffer, BufferPoolExtension, Disk};
 use qblock_protocol::{PAGE_BYTES, ZERO_PAGE, guard};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, yield_now};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file_lengths::restore_length;
-use super::files::Files;
+use super::files::{Files, MAX_TRANSFER_BYTES};
 use super::migration::migrate_superblock;
 use super::replay::replay_log;
 use super::snapshot_files::open_snapshot_file;
@@ -30,6 +30,8 @@ use crate::state::StateLoader;
 use crate::{LogSequence, OpenError, Recovery, RecoveryOutcome, StoreConfig, StoreFailed};
 
 const MAX_CONCURRENT_TABLE_READS: usize = 16;
+/// Reads of the table that each thread decodes in one step.
+const CHUNKS_PER_THREAD: usize = 3;
 
 pub(crate) async fn open_engine(
     disk: Rc<dyn Disk>,
@@ -41,7 +43,7 @@ pub(crate) async fn open_engine(
     let mut log = replay_log(&files, &superblock).await?;
     let end = log.get_end();
     let mut loader = StateLoader::new(&superblock, log.overlay, log.cleared_rows);
-    load_table(&files, superblock.row_count, &mut loader).await?;
+    load_table(&files, superblock.row_count, config.load_thread_count, &mut loader).await?;
 
     // This empty frame proves the replayed frames and skips the sequences of lost ones. Its open
     // count keeps a later recovery from accepting the frames that this one discarded.
@@ -264,7 +266,12 @@ async fn format_files(files: &Files, superblock: &mut Superblock) -> io::Result<
 }
 
 /// Reads the row map, and then the parts of the table that have rows in use.
-async fn load_table(files: &Files, row_count: u32, loader: &mut StateLoader) -> io::Result<()> {
+async fn load_table(
+    files: &Files,
+    row_count: u32,
+    thread_count: usize,
+    loader: &mut StateLoader,
+) -> io::Result<()> {
     let mut map_pages = stream::iter(0..row_count.div_ceil(ROWS_PER_SEGMENT))
         .map(|index| files.table.read_metadata(Layout::get_map_page_offset(index), PAGE_BYTES))
         .buffered(MAX_CONCURRENT_TABLE_READS)
@@ -272,19 +279,23 @@ async fn load_table(files: &Files, row_count: u32, loader: &mut StateLoader) -> 
     while let Some((segment_index, page)) = map_pages.next().await {
         loader.load_map_page(segment_index as u32, &page?);
     }
-    let mut chunks = stream::iter(loader.list_row_ranges())
+    let batch_length = thread_count * CHUNKS_PER_THREAD;
+    let read_count = MAX_CONCURRENT_TABLE_READS.max(2 * batch_length);
+    let _pool = BufferPoolExtension::new(batch_length * MAX_TRANSFER_BYTES);
+    let mut batches = stream::iter(loader.list_row_ranges())
         .map(|rows| {
             let offset_bytes = Layout::get_table_page_offset(rows.start / ROWS_PER_PAGE);
             let read = files
                 .table
                 .read_metadata(offset_bytes, rows.len() / ROWS_PER_PAGE as usize * PAGE_BYTES);
-            async { (rows, read.await) }
+            async { read.await.map(|pages| (rows, pages)) }
         })
-        .buffered(MAX_CONCURRENT_TABLE_READS);
-    while let Some((rows, pages)) = chunks.next().await {
-        // The disk backend submits the latest read now, so that it overlaps the decoding.
+        .buffered(read_count)
+        .try_chunks(batch_length);
+    while let Some(batch) = batches.next().await {
+        // The disk backend submits the latest reads now, so that they overlap the decoding.
         yield_now().await;
-        loader.load_rows(rows, &pages?);
+        loader.load_rows(&batch.map_err(|error| error.1)?, thread_count);
     }
     Ok(())
 }

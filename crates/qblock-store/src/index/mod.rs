@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use crate::EntryCounts;
 use crate::format::{RowDigest, RowHeader, RowIndex};
-pub(crate) use builder::IndexBuilder;
+pub(crate) use builder::{IndexBuilder, PackedRow};
 use demotion_queue::{DemotionQueue, QueueItem};
 pub(crate) use entry::Entry;
 use packed::{EntryPacker, PackedEntry};

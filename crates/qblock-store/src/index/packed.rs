@@ -44,6 +44,14 @@ impl PackedEntry {
         RowIndex(self.row_index)
     }
 
+    pub fn get_slot_index(&self) -> Option<SlotIndex> {
+        (self.slot_index != NO_SLOT).then_some(SlotIndex(self.slot_index))
+    }
+
+    pub fn has_extension(&self) -> bool {
+        self.bits as u8 & HAS_EXTENSION != 0
+    }
+
     pub fn get_stripe_offset(&self) -> usize {
         usize::from(self.bits as u8 & STRIPE_OFFSET_MASK)
     }
@@ -79,8 +87,9 @@ fn unpack_version(bits: u64) -> Version {
     Version { attach_epoch, sequence: bits & ((1 << SEQUENCE_BITS) - 1) }
 }
 
-impl EntryPacker {
-    pub fn pack_entry(&mut self, key: BlockKey, entry: &Entry) -> PackedEntry {
+impl PackedEntry {
+    /// The result lacks some fields of `entry` if it [has an extension](Self::has_extension).
+    pub fn new(key: BlockKey, entry: &Entry) -> Self {
         let BlockState { prepared, ballot, record, is_committed, is_replicated, payload_status } =
             entry.base;
         let mut flags = key.block_index.to_stripe_offset() as u8;
@@ -101,30 +110,20 @@ impl EntryPacker {
             || !entry.pending.is_empty()
         {
             flags |= HAS_EXTENSION;
-            let extension = Extension {
-                prepared,
-                ballot,
-                version,
-                is_replicated,
-                pending: entry.pending.clone(),
-            };
-            self.extensions[select_shard(entry.row_index)]
-                .insert(entry.row_index, extension.into());
-        } else {
-            self.remove_extension(entry.row_index);
         }
-        PackedEntry {
+        Self {
             bits: version_bits.unwrap_or(0) << u8::BITS | u64::from(flags),
             slot_index: entry.slot_index.map_or(NO_SLOT, |slot_index| slot_index.0),
             row_index: entry.row_index.0,
         }
     }
 
+    /// Returns the entry without the fields of its extension.
     #[inline]
-    pub fn unpack_entry(&self, packed: &PackedEntry) -> Entry {
-        let (PackedEntry { bits, slot_index, .. }, row_index) = (*packed, packed.get_row_index());
+    pub fn unpack_inline_fields(&self) -> Entry {
+        let (bits, slot_index, row_index) =
+            (self.bits, self.get_slot_index(), self.get_row_index());
         let (flags, version) = (bits as u8, unpack_version(bits >> u8::BITS));
-        let slot_index = (slot_index != NO_SLOT).then_some(SlotIndex(slot_index));
         let (kind, payload_status) = match flags & KIND_MASK {
             KIND_ABSENT => (RecordKind::Absent, PayloadStatus::Present),
             KIND_TOMBSTONE => (RecordKind::Tombstone, PayloadStatus::Present),
@@ -140,8 +139,29 @@ impl EntryPacker {
             is_replicated: false,
             payload_status,
         };
-        let mut entry = Entry { slot_index, ..Entry::new(row_index, base) };
-        if flags & HAS_EXTENSION != 0 {
+        Entry { slot_index, ..Entry::new(row_index, base) }
+    }
+}
+
+impl EntryPacker {
+    pub fn pack_entry(&mut self, key: BlockKey, entry: &Entry) -> PackedEntry {
+        let packed = PackedEntry::new(key, entry);
+        if packed.has_extension() {
+            let BlockState { prepared, ballot, record, is_replicated, .. } = entry.base;
+            let (version, pending) = (record.version, entry.pending.clone());
+            let extension = Extension { prepared, ballot, version, is_replicated, pending };
+            self.extensions[select_shard(entry.row_index)]
+                .insert(entry.row_index, extension.into());
+        } else {
+            self.remove_extension(entry.row_index);
+        }
+        packed
+    }
+
+    #[inline]
+    pub fn unpack_entry(&self, packed: &PackedEntry) -> Entry {
+        let (mut entry, row_index) = (packed.unpack_inline_fields(), packed.get_row_index());
+        if packed.has_extension() {
             let extension = &self.extensions[select_shard(row_index)][&row_index];
             entry.base.prepared = extension.prepared;
             entry.base.ballot = extension.ballot;

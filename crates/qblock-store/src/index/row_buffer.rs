@@ -90,14 +90,15 @@ impl RowBuffer {
         self.open_batch.clear();
     }
 
-    /// Replaces the contents of `rows`.
-    pub fn move_rows(self, layers: &LayerTable, rows: &mut Vec<LoadedRow>) {
-        rows.clear();
+    pub fn into_rows(self, layers: &LayerTable) -> Vec<LoadedRow> {
+        let mut rows =
+            Vec::with_capacity(self.batch_count * BATCH_ROW_COUNT + self.open_batch.len());
         let batches = (self.chunks.iter().flat_map(|chunk| chunk.chunks(BATCH_BYTES)))
             .map(|batch| <[BufferedRow]>::ref_from_bytes(batch).expect("a batch holds whole rows"));
         for batch in batches.take(self.batch_count).chain([&self.open_batch[..]]) {
             rows.extend(batch.iter().map(|row| layers.unpack_row(row)));
         }
+        rows
     }
 }
 
@@ -122,9 +123,8 @@ mod tests {
         });
         let (mut buffer, mut layers) = (RowBuffer::default(), LayerTable::default());
         keys.clone().for_each(|key| buffer.push(layers.pack_row(key, PackedEntry::new_zeroed())));
-        let mut rows = Vec::new();
 
-        buffer.move_rows(&layers, &mut rows);
+        let rows = buffer.into_rows(&layers);
 
         assert!(rows.iter().map(|row| row.layer_key).eq(keys.map(to_stripe_layer_key)));
     }

@@ -6,6 +6,7 @@ use std::hint::black_box;
 use std::mem;
 use std::ops::Range;
 
+use qblock_disk::AlignedBuffer;
 use qblock_protocol::{PAGE_BYTES, PageMask, guard};
 use rustc_hash::FxHashSet;
 
@@ -13,9 +14,10 @@ use super::cache::{PayloadCache, create_table_cache};
 use super::{Allocator, Log, Overlay, Slots, Space, State};
 use crate::format::{
     LogBoundary, LogEntry, MapSector, PendingPayload, PendingVersion, ROWS_PER_MAP_SECTOR,
-    ROWS_PER_PAGE, Row, RowDigest, RowHeader, RowIndex, SECTORS_PER_MAP_PAGE, Superblock,
+    ROWS_PER_PAGE, Row, RowDigest, RowIndex, SECTORS_PER_MAP_PAGE, Superblock,
 };
-use crate::index::{CopyKey, Entry, IndexBuilder};
+use crate::index::{CopyKey, Entry, IndexBuilder, PackedRow};
+use crate::parallel::map_in_parallel;
 use crate::{LogSequence, StoreConfig, StoreCounters};
 
 pub(crate) struct StateLoader {
@@ -29,10 +31,19 @@ pub(crate) struct StateLoader {
     /// The rows that the log sets or frees, whatever the table says.
     logged_rows: Allocator,
     /// Rows under a damaged sector of the map. Each is in use, or was before a drop.
-    unmapped_rows: Vec<(LogSequence, RowIndex, RowHeader)>,
+    unmapped_rows: Vec<(LogSequence, PackedRow)>,
     /// Highest sequence of any row or map sector that was read.
     pub table_sequence: LogSequence,
     discarded_rows: Vec<RowIndex>,
+}
+
+/// The rows of one sector of the map that the log does not replace.
+#[derive(Default)]
+struct DecodedRows {
+    used: Vec<PackedRow>,
+    unmapped: Vec<(LogSequence, PackedRow)>,
+    discarded: Vec<RowIndex>,
+    max_sequence: LogSequence,
 }
 
 pub(crate) struct LoadedState {
@@ -111,28 +122,21 @@ impl StateLoader {
             .collect()
     }
 
-    /// `pages` holds `rows`, a result of [`Self::list_row_ranges`].
-    pub fn load_rows(&mut self, rows: Range<u32>, pages: &[u8]) {
-        let (first_row, sector_index) = (rows.start, (rows.start / ROWS_PER_MAP_SECTOR) as usize);
-        let mut used_rows = Vec::with_capacity(rows.len());
-        for row_index in rows.map(RowIndex) {
-            let page = &pages[((row_index.0 - first_row) / ROWS_PER_PAGE) as usize * PAGE_BYTES..];
-            let Row { sequence, header, .. } =
-                Row::decode(row_index, self.superblock.salt, page).unwrap_or_default();
-            self.table_sequence = self.table_sequence.max(sequence);
-            let sector = self.map_sectors[sector_index].as_ref();
-            match (sector.map(|sector| sector.is_row_used(row_index.0)), header) {
-                _ if self.logged_rows.is_used(row_index.0) => {}
-                (Some(true), Some(header)) => used_rows.push((row_index, header)),
-                (Some(true), None) => self.discarded_rows.push(row_index),
-                (None, Some(header)) => self.unmapped_rows.push((sequence, row_index, header)),
-                (Some(false), _) | (None, None) => {}
-            }
+    /// Takes results of [`Self::list_row_ranges`], each with its pages.
+    pub fn load_rows(&mut self, chunks: &[(Range<u32>, AlignedBuffer)], thread_count: usize) {
+        let Self { superblock, map_sectors, logged_rows, .. } = &*self;
+        let decoded = map_in_parallel(chunks.iter().collect(), thread_count, |(rows, pages)| {
+            let sector = map_sectors[(rows.start / ROWS_PER_MAP_SECTOR) as usize].as_ref();
+            decode_rows(rows.clone(), pages, sector, logged_rows, superblock)
+        });
+        let mut used_rows = Vec::with_capacity(decoded.len());
+        for DecodedRows { used, unmapped, discarded, max_sequence } in decoded {
+            self.table_sequence = self.table_sequence.max(max_sequence);
+            self.unmapped_rows.extend(unmapped);
+            self.discarded_rows.extend(discarded);
+            used_rows.push(used);
         }
-        // Each slot's bit misses the CPU cache. In a loop of their own, these misses overlap.
-        let slot_indexes = used_rows.iter().filter_map(|(_, header)| header.slot_index);
-        black_box(slot_indexes.filter(|slot_index| self.slots.is_used(slot_index.0)).count());
-        used_rows.into_iter().for_each(|(row_index, header)| self.add_row(row_index, header));
+        self.add_rows(used_rows, thread_count);
     }
 
     /// Adds the log's rows and pending versions, after all table pages. `is_log_incomplete` says
@@ -147,6 +151,7 @@ impl StateLoader {
         let mut dirty_rows: Vec<_> =
             self.overlay.rows.iter().map(|(&index, dirty)| (index, *dirty.row)).collect();
         dirty_rows.sort_unstable_by_key(|&(row_index, _)| row_index);
+        let mut rows = Vec::new();
         for (row_index, Row { header, checksums, .. }) in dirty_rows {
             let Some(header) = header else { continue };
             // Checksums of another version in the table would pass its pages off as this one's.
@@ -154,15 +159,14 @@ impl StateLoader {
             if is_log_incomplete && needs_table {
                 self.discarded_rows.push(row_index);
             } else {
-                self.add_row(row_index, header);
+                rows.push(PackedRow::new(row_index, header, self.superblock.group_count));
             }
         }
         // Of two rows with the same slot, the older one was dropped.
         self.unmapped_rows.sort_by_key(|&(sequence, ..)| Reverse(sequence));
-        for (_, row_index, header) in mem::take(&mut self.unmapped_rows) {
-            self.add_row(row_index, header);
-        }
-        let (index, duplicates) = self.builder.build_index();
+        rows.extend(mem::take(&mut self.unmapped_rows).into_iter().map(|(_, row)| row));
+        self.add_rows(vec![rows], config.load_thread_count);
+        let (index, duplicates) = self.builder.build_index(config.load_thread_count);
         for entry in duplicates {
             entry.iter_slots().for_each(|slot_index| self.slots.free(slot_index.0));
             self.rows.free(entry.row_index.0);
@@ -217,13 +221,52 @@ impl StateLoader {
         LoadedState { state, is_damaged, corrections: Box::new(removals.into_iter().chain(clears)) }
     }
 
-    fn add_row(&mut self, row_index: RowIndex, header: RowHeader) {
-        if header.slot_index.is_some_and(|slot_index| !self.slots.mark_used(slot_index.0)) {
-            return self.discarded_rows.push(row_index);
+    /// Discards each row whose slot an earlier one has.
+    fn add_rows(&mut self, mut lists: Vec<Vec<PackedRow>>, thread_count: usize) {
+        for rows in &mut lists {
+            // Each slot's bit misses the CPU cache. In a loop of their own, these misses overlap.
+            let slot_indexes = rows.iter().filter_map(PackedRow::get_slot_index);
+            black_box(slot_indexes.filter(|slot_index| self.slots.is_used(slot_index.0)).count());
+            rows.retain(|row| {
+                if row
+                    .get_slot_index()
+                    .is_some_and(|slot_index| !self.slots.mark_used(slot_index.0))
+                {
+                    self.discarded_rows.push(row.get_row_index());
+                    return false;
+                }
+                self.rows.mark_used(row.get_row_index().0);
+                true
+            });
         }
-        self.rows.mark_used(row_index.0);
-        self.builder.add_row(row_index, header);
+        self.builder.add_rows(lists.iter().flatten(), thread_count);
     }
+}
+
+/// `pages` holds `rows`, which belong to `sector` of the map. `None` is a damaged sector.
+fn decode_rows(
+    rows: Range<u32>,
+    pages: &[u8],
+    sector: Option<&MapSector>,
+    logged_rows: &Allocator,
+    superblock: &Superblock,
+) -> DecodedRows {
+    let mut decoded = DecodedRows { used: Vec::with_capacity(rows.len()), ..Default::default() };
+    for row_index in rows.clone().map(RowIndex) {
+        let page = &pages[((row_index.0 - rows.start) / ROWS_PER_PAGE) as usize * PAGE_BYTES..];
+        let Row { sequence, header, .. } =
+            Row::decode(row_index, superblock.salt, page).unwrap_or_default();
+        decoded.max_sequence = decoded.max_sequence.max(sequence);
+        let pack_row = |header| PackedRow::new(row_index, header, superblock.group_count);
+        match (sector.map(|sector| sector.is_row_used(row_index.0)), header) {
+            _ if logged_rows.is_used(row_index.0) => {}
+            (Some(true), Some(header)) => decoded.used.push(pack_row(header)),
+            (Some(true), None) => decoded.discarded.push(row_index),
+            (None, Some(header)) => decoded.unmapped.push((sequence, pack_row(header))),
+            (Some(false), _) | (None, None) => {}
+        }
+    }
+    decoded
 }
 
 /// Adds the pending versions to their entries, and returns removals for those that fit none.

@@ -3,13 +3,14 @@
 use std::rc::Rc;
 
 use qblock_disk::{Backend, MemoryDisk, open_disk};
-use qblock_protocol::ClusterId;
-use qblock_store::{OpenError, RecoveryOutcome, Store, StoreConfig};
+use qblock_protocol::{BlockKey, ClusterId, LayerId, RecordKind, VolumeId};
+use qblock_store::{OpenError, RecoveryOutcome, Reservation, Store, StoreConfig};
 use tokio::task::LocalSet;
 
 use crate::support::{
-    create_block, create_config, create_key, create_store, fill_store, open_store, read_block,
-    restart_store, run_test, write_block,
+    cache_block, create_block, create_config, create_key, create_record, create_store,
+    create_version, fill_store, list_all_entries, open_store, read_block, restart_store, run_test,
+    write_block,
 };
 
 #[test]
@@ -84,4 +85,49 @@ async fn recovers_blocks_from_real_directory() {
         }
     };
     LocalSet::new().run_until(test).await;
+}
+
+#[test]
+fn builds_same_index_on_any_number_of_threads() {
+    run_test(async {
+        let (disk, config) = (MemoryDisk::new(1), create_config(20_000));
+        let (store, _) = open_store(&disk, config.clone()).await;
+        for index in 0..16_000 {
+            let (volume_id, layer_id) = (VolumeId::new(1 + index % 5), LayerId::new(index % 2));
+            let key = BlockKey { volume_id, layer_id, ..create_key(index / 10) };
+            let kind = if index % 7 == 0 { RecordKind::Payload } else { RecordKind::Tombstone };
+            let record = create_record(1, kind);
+            // A ballot other than the version's does not fit a packed entry.
+            let ballot = create_version(1 + u32::from(index % 3 == 0)).to_ballot();
+            store.wait_for_log_space(1, 0).await.unwrap();
+            match index % 500 {
+                0 => write_block(&store, key, 1).await.unwrap(),
+                1 => assert!(cache_block(&store, key, 1).await),
+                2..50 => drop(store.accept_without_payload(key, ballot, record).unwrap()),
+                _ => {
+                    let reservation = &mut Reservation::default();
+                    store.install_committed(key, ballot, record, None, reservation).unwrap();
+                }
+            }
+        }
+        store.flush().await.unwrap();
+        let describe_index = |store: &Store| {
+            let group_ids = store.list_group_ids().into_iter();
+            let groups =
+                group_ids.map(|id| (store.get_group_counts(id), store.get_bucket_digests(id)));
+            let counts = (store.list_layer_counts(), store.get_usage().cached_slots);
+            (list_all_entries(store), Vec::from_iter(groups), counts, store.list_volume_ids())
+        };
+        let expected = describe_index(&store);
+        drop(store);
+
+        for load_thread_count in [1, 2, 8] {
+            let config = StoreConfig { load_thread_count, ..config.clone() };
+
+            let (store, recovery) = open_store(&disk, config).await;
+
+            assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+            assert!(describe_index(&store) == expected, "load_thread_count={load_thread_count}");
+        }
+    });
 }
