@@ -47,6 +47,7 @@ pub struct ClusterStatus {
 
 #[derive(Deserialize)]
 pub struct NodeStatus {
+    pub host: String,
     pub used_bytes: u64,
     pub capacity_bytes: u64,
     pub required_bytes: u64,
@@ -74,13 +75,23 @@ impl ClusterStatus {
     /// Returns the increase of each counter since `before`, summed over the nodes.
     pub fn compute_increases(&self, before: &Self) -> BTreeMap<String, u64> {
         let mut increases = BTreeMap::new();
-        for (node, earlier) in self.nodes.iter().zip(&before.nodes) {
-            for (name, count) in &node.counters {
-                let earlier_count = earlier.counters.get(name).copied().unwrap_or(0);
-                *increases.entry(name.clone()).or_default() += count.saturating_sub(earlier_count);
-            }
+        for (_, name, increase) in self.iter_increases(before) {
+            *increases.entry(name.into()).or_default() += increase;
         }
         increases
+    }
+
+    /// Iterates over each node and counter name, with the increase since `before`.
+    pub fn iter_increases<'a>(
+        &'a self,
+        before: &'a Self,
+    ) -> impl Iterator<Item = (&'a NodeStatus, &'a str, u64)> {
+        self.nodes.iter().zip(&before.nodes).flat_map(|(node, earlier)| {
+            node.counters.iter().map(move |(name, count)| {
+                let earlier_count = earlier.counters.get(name).copied().unwrap_or(0);
+                (node, name.as_str(), count.saturating_sub(earlier_count))
+            })
+        })
     }
 }
 
@@ -106,6 +117,12 @@ impl ClusterCommands {
     pub fn fetch_status(&self) -> Result<ClusterStatus> {
         serde_json::from_slice(&self.run_command("status --json")?)
             .context("cannot parse the output of `qblock status --json`")
+    }
+
+    /// Fails if a block is below its quorum or mismatched, or a group is unchecked.
+    pub fn run_fsck(&self) -> Result<serde_json::Value> {
+        serde_json::from_slice(&self.run_command("fsck --json")?)
+            .context("cannot parse the output of `qblock fsck --json`")
     }
 
     /// Waits until no node has repairs or replica set changes to make.

@@ -64,6 +64,10 @@ impl Instances {
         Ok(result)
     }
 
+    pub fn wait_for_all(&mut self) -> Result<()> {
+        self.run_on_leader(|| Ok(()))
+    }
+
     /// Waits for every instance, and returns the result of `task` on the leader.
     pub fn run_on_leader<T: Serialize + DeserializeOwned>(
         &mut self,

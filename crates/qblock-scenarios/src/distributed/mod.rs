@@ -4,9 +4,11 @@ mod coordination;
 mod machine_usage;
 mod phases;
 mod repair;
+mod step_log;
 mod summary;
 
 use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
@@ -19,11 +21,13 @@ use qblock_console::units::{
 };
 use qblock_protocol::{BLOCK_BYTES, REPLICA_COUNT, STRIPE_BYTES};
 use serde::Serialize;
+use serde_json::json;
 
 use self::coordination::Instances;
 use self::machine_usage::measure_usage_during;
 use self::phases::PhaseOption;
 use self::repair::follow_replacement;
+use self::step_log::StepLog;
 use self::summary::{PhaseSummary, format_summaries};
 use crate::cluster_commands::{ClusterCommands, ExecutableOption, REPORT_DELAY};
 use crate::testbed::GatewayArguments;
@@ -76,6 +80,12 @@ pub struct Arguments {
     /// Write new blocks until the first out-of-space error, instead of overwriting
     #[arg(long, conflicts_with = "phases")]
     until_full: bool,
+    /// File for this instance's own times and results, as one line of JSON for each step
+    #[arg(long, value_name = "FILE")]
+    step_log: Option<PathBuf>,
+    /// At the end, wait for all repairs, and fail unless `qblock fsck` finds three copies of each block
+    #[arg(long)]
+    fsck: bool,
     /// Keep the volumes
     #[arg(long)]
     keep: bool,
@@ -136,6 +146,7 @@ impl Arguments {
         instances: &mut Instances,
         targets: &[Target],
     ) -> Result<Report> {
+        let log = StepLog::create(self.step_log.as_deref())?;
         let (capacity_bytes, node_count) = instances.run_on_leader(|| {
             let status = commands.wait_until_idle(IDLE_TIMEOUT)?;
             Ok((status.sum_nodes(|node| node.capacity_bytes), status.nodes.len()))
@@ -147,12 +158,21 @@ impl Arguments {
         let is_growing = self.phases.iter().any(|phase| phase.workload == Workload::Growth);
         let spare_bytes = if is_growing { share_bytes as u64 / targets.len() as u64 } else { 0 };
         let size_bytes = filled_bytes + spare_bytes.next_multiple_of(STRIPE_BYTES as u64);
-        tracing::info!("creating the volumes");
-        commands.create_volumes(targets, size_bytes)?;
-        tracing::info!("filling the volumes");
-        let mut generator = LoadGenerator::connect(targets, 1, rand::random())?;
+        log.run_step("create", || commands.create_volumes(targets, size_bytes))?;
+        instances.wait_for_all()?;
+        let mut generator = None;
+        log.run_step("attach", || {
+            let connected = LoadGenerator::connect(targets, 1, rand::random())?;
+            Ok(generator.insert(connected).attach_volumes()?)
+        })?;
+        let mut generator = generator.expect("the attach step has succeeded");
+        instances.wait_for_all()?;
         // The additional byte keeps the rounding from omitting the last page.
-        generator.fill_volumes((filled_bytes + 1) as f64 / size_bytes as f64)?;
+        let fraction = (filled_bytes + 1) as f64 / size_bytes as f64;
+        log.run_step("fill", || {
+            generator.fill_volumes(fraction)?;
+            Ok(json!({ "written_bytes": filled_bytes * targets.len() as u64 }))
+        })?;
         tracing::info!("waiting until the nodes are idle");
         let initial_fill = instances
             .run_on_leader(|| Ok(commands.wait_until_idle(IDLE_TIMEOUT)?.compute_mean_fill()))?;
@@ -170,19 +190,20 @@ impl Arguments {
                     .iter()
                     .try_for_each(|command| run_shell_command(command, &[&option.text]))
             })?;
-            tracing::info!(name = option.text, "starting a phase");
             let phase = option.to_phase(self, share_bytes);
             let (result, repair_samples) = thread::scope(|scope| {
                 let repair = (option.is_repair && instances.is_leader)
                     .then(|| scope.spawn(|| follow_replacement(commands, phase.duration)));
-                let result = measure_usage_during(instances.local_ip, || match &echo_client {
-                    Some(client) if option.is_echo => Ok(client.run_phase(phase)?),
-                    _ => Ok(generator.run_phase(phase)?),
+                let result = measure_usage_during(instances.local_ip, || {
+                    log.run_step(&option.text, || match &echo_client {
+                        Some(client) if option.is_echo => Ok(client.run_phase(phase)?),
+                        _ => Ok(generator.run_phase(phase)?),
+                    })
                 });
                 let samples = repair.map(|repair| repair.join().expect("the sampler panicked"));
                 anyhow::Ok((result?, samples.transpose()?.unwrap_or_default()))
             })?;
-            phases.push(instances.combine_values(result, |results| {
+            let merge_results = |results: Vec<_>| {
                 let mut summary = PhaseSummary::merge(&option.text, &results);
                 summary.repair_samples = repair_samples;
                 if let Some(before) = before.filter(|_| !option.is_echo) {
@@ -193,14 +214,22 @@ impl Arguments {
                     summary.counters.retain(|_, count| *count > 0);
                 }
                 Ok(summary)
-            })?);
+            };
+            phases.push(log.run_step("merge", || instances.combine_values(result, merge_results))?);
         }
         let final_fill =
             instances.run_on_leader(|| Ok(commands.fetch_status()?.compute_mean_fill()))?;
-        tracing::info!("verifying all data");
-        generator.verify_volumes()?;
+        log.run_step("verify", || Ok(generator.verify_volumes()?))?;
         generator.disconnect()?;
-        instances.run_on_leader(|| Ok(()))?;
+        instances.wait_for_all()?;
+        if self.fsck {
+            instances.run_on_leader(|| {
+                log.run_step("settle", || commands.wait_until_idle(IDLE_TIMEOUT).map(drop))?;
+                let report = log.run_step("fsck", || commands.run_fsck())?;
+                ensure!(report["under_replicated_count"] == 0, "copies are missing: {report}");
+                Ok(())
+            })?;
+        }
         Ok(Report { instance_count: self.instances, initial_fill, final_fill, phases })
     }
 }

@@ -1,5 +1,6 @@
 //! Follows the replacement of the nodes that are down.
 
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,8 @@ pub struct RepairSample {
     pub elapsed_ms: u64,
     pub degraded_group_count: usize,
     pub replaced_megabytes: u64,
+    /// What the nodes of each host have received.
+    pub replaced_bytes_by_host: BTreeMap<String, u64>,
 }
 
 /// Shortens the grace period for `duration`, and takes samples meanwhile.
@@ -30,14 +33,17 @@ pub fn follow_replacement(
     while start_time.elapsed() < duration {
         thread::sleep(SAMPLE_INTERVAL);
         let status = commands.fetch_status()?;
-        let increases = status.compute_increases(&before).into_iter();
-        let replaced_sizes = increases.filter(|(name, _)| {
-            name.starts_with("received_bytes_") && name.ends_with("replacement")
-        });
+        let mut replaced_bytes_by_host = BTreeMap::new();
+        for (node, name, increase) in status.iter_increases(&before) {
+            if name.starts_with("received_bytes_") && name.ends_with("replacement") {
+                *replaced_bytes_by_host.entry(node.host.clone()).or_default() += increase;
+            }
+        }
         samples.push(RepairSample {
             elapsed_ms: start_time.elapsed().as_millis() as u64,
             degraded_group_count: status.degraded_group_count,
-            replaced_megabytes: replaced_sizes.map(|(_, bytes)| bytes).sum::<u64>() / 1_000_000,
+            replaced_megabytes: replaced_bytes_by_host.values().sum::<u64>() / 1_000_000,
+            replaced_bytes_by_host,
         });
     }
     let default_seconds = Settings::default().replacement_grace_period.as_secs();
