@@ -137,6 +137,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [node-handlers](node-handlers.md): What a node's handlers and background tasks add to a request.
 - [scale](scale.md): The first runs with 1,000 nodes and 60 machines.
 - [studio-run](studio-run.md): 600 nodes on 60 machines, against an echo service.
+- [studio-time](studio-time.md): Where the time of the studio run goes, by phase and by machine.
 
 ## Testing
 

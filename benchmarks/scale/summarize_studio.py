@@ -18,7 +18,7 @@ from typing import Any
 Record = dict[str, Any]
 BUSY_STATES = ["cpu.user", "cpu.nice", "cpu.system", "cpu.irq", "cpu.softirq"]
 WAITING_STATES = ["cpu.iowait", "cpu.steal", "cpu.idle"]
-DISK_PROCESSES = "kworker|jbd|loop"
+KERNEL_WORKERS = "kworker|jbd|loop"
 
 
 @dataclass
@@ -104,7 +104,7 @@ def compute_shares(rates: Counter[str], network_processes: str) -> dict[str, flo
         "qblock system": sum_rates(r"system\.(node|gateway|controller)$"),
         "load generator": sum_rates(r"(user|system)\.bench$"),
         "network": sum_rates(rf"(user|system)\.({network_processes})"),
-        "disk": sum_rates(rf"(user|system)\.({DISK_PROCESSES})"),
+        "kernel workers": sum_rates(rf"(user|system)\.({KERNEL_WORKERS})"),
     }
     shares["other"] = sum(rates[name] for name in BUSY_STATES) - sum(shares.values())
     shares |= {name.removeprefix("cpu."): rates[name] for name in WAITING_STATES}
