@@ -113,6 +113,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [rpc-transport](rpc-transport.md): The RPC layer, its TLS records and its boundary with the simulator.
 - [write-path](write-path.md): The node's write path and its roofline.
 - [write-latency](write-latency.md): Where a write's time goes, and huge pages.
+- [write-trace](write-trace.md): The stages of a healthy write, typical and slowest, and what delays single nodes.
 - [disk-tail](disk-tail.md): The disk's share of the p99, and scheduling changes that did not help.
 - [disk-bytes-and-passes](disk-bytes-and-passes.md): A `stat` that cost each frame a pass, cheaper proofs, further layouts, and nodes of 2 GiB.
 - [cpu-and-wake-ups](cpu-and-wake-ups.md): The first CPU profiles, wake-ups and the read path.
