@@ -35,7 +35,7 @@ use tokio::time::{sleep, timeout};
 use self::handshake::{Handshake, describe_error, perform_handshake};
 use self::link::LinkResources;
 use self::movable_link::MovableLink;
-use self::network_thread::NetworkThread;
+use self::network_thread::NetworkThreads;
 pub use self::poller::Poller;
 pub use self::resolver::list_failed_lookups;
 use self::resolver::{open_address_file, resolve_listen_address};
@@ -58,7 +58,7 @@ const KEEPALIVE: TcpKeepalive =
 pub struct TcpNetwork {
     tls: CurrentTls,
     resources: Rc<LinkResources>,
-    network_thread: Rc<NetworkThread>,
+    network_threads: Rc<NetworkThreads>,
     active_version: Rc<Cell<Option<ClusterVersion>>>,
 }
 
@@ -100,10 +100,9 @@ impl TcpNetwork {
         let tls = CurrentTls::open(credentials_directory)?;
         open_address_file(credentials_directory);
         let resources = Rc::new(LinkResources::new(Some(poll_duration)));
-        let network_thread = Rc::new(NetworkThread::new(
-            thread::available_parallelism().is_ok_and(|count| count.get() > 1),
-        ));
-        Ok(Self { tls, resources, network_thread, active_version: Rc::default() })
+        let network_threads =
+            Rc::new(NetworkThreads::new(thread::available_parallelism().map_or(1, usize::from)));
+        Ok(Self { tls, resources, network_threads, active_version: Rc::default() })
     }
 
     async fn connect_link(&self, address: &str, expected_role: Role) -> io::Result<Rc<dyn Link>> {
@@ -132,8 +131,8 @@ impl TcpNetwork {
         if matches!(session.peer.role, Role::Controller | Role::Node) {
             self.active_version.update(|version| version.max(peer_versions.active));
         }
-        let Self { resources, network_thread, .. } = self.clone();
-        Ok(Rc::new(MovableLink::start(stream, session, resources, network_thread)?))
+        let Self { resources, network_threads, .. } = self.clone();
+        Ok(Rc::new(MovableLink::start(stream, session, resources, network_threads)?))
     }
 
     async fn accept_links(self, listener: TcpListener, links: UnboundedSender<Rc<dyn Link>>) {

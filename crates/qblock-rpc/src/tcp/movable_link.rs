@@ -1,6 +1,6 @@
-//! A link that runs on the thread that uses it, or on that thread's network thread.
+//! A link that runs on the thread that uses it, or on one of that thread's network threads.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::{io, mem};
@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use super::handshake::TlsSession;
 use super::link::{DetachedLink, LinkResources, LocalLink, convert_error};
 use super::link_channel::{Channel, SharedChannel};
-use super::network_thread::NetworkThread;
+use super::network_thread::NetworkThreads;
 use crate::segments::count_body_bytes;
 use crate::{Frame, Link, PartialFrame, PeerIdentity, RpcError, Segments};
 
@@ -18,7 +18,9 @@ pub(super) struct MovableLink {
     peer: PeerIdentity,
     location: RefCell<Location<LocalLink, SharedChannel>>,
     resources: Rc<LinkResources>,
-    network_thread: Rc<NetworkThread>,
+    network_threads: Rc<NetworkThreads>,
+    /// The number of network threads at the link's last move. It returns when that changes.
+    thread_count: Cell<usize>,
 }
 
 enum Location<L, R> {
@@ -31,11 +33,11 @@ impl MovableLink {
         socket: TcpStream,
         TlsSession { peer, encrypter, decrypter }: TlsSession,
         resources: Rc<LinkResources>,
-        network_thread: Rc<NetworkThread>,
+        network_threads: Rc<NetworkThreads>,
     ) -> io::Result<Self> {
         let link = DetachedLink::new(socket.into_std()?, encrypter, decrypter);
         let location = Location::Local(LocalLink::attach(link, Rc::clone(&resources))?).into();
-        Ok(Self { peer, location, resources, network_thread })
+        Ok(Self { peer, location, resources, network_threads, thread_count: Cell::new(0) })
     }
 
     /// Calls `access` with the link or, if it is on the network thread, with its channel.
@@ -57,11 +59,12 @@ impl MovableLink {
 
     fn move_link_if_overloaded(&self) {
         let location = &mut *self.location.borrow_mut();
-        if let Some(link_sender) = self.network_thread.get_link_sender()
-            && matches!(location, Location::Local(link) if link.is_detachable())
+        if matches!(location, Location::Local(link) if link.is_detachable())
+            && let Some(link_sender) = self.network_threads.select_link_sender()
             && let channel = SharedChannel::default()
             && let Location::Local(link) = mem::replace(location, Location::Remote(channel.clone()))
         {
+            self.thread_count.set(self.network_threads.thread_count.get());
             match link.detach() {
                 Ok(link) => {
                     let result = link_sender.send((link, channel));
@@ -83,7 +86,7 @@ impl Link for MovableLink {
     }
 
     fn send_segments(&self, frame: Frame<Segments>) {
-        self.network_thread.record_frame(count_body_bytes(&frame.body));
+        self.network_threads.record_frame(count_body_bytes(&frame.body));
         self.access_link(|location| match location {
             Location::Local(link) => link.send_frame(frame),
             Location::Remote(channel) => channel.send_frame(frame),
@@ -102,12 +105,12 @@ impl Link for MovableLink {
         let poll = self.access_link(|location| match location {
             Location::Local(link) => link.poll_frame(context),
             Location::Remote(channel) => {
-                channel.set_recalled(!self.network_thread.is_overloaded.get());
+                channel.set_recalled(self.network_threads.thread_count != self.thread_count);
                 channel.poll_frame(context)
             }
         });
         if let Poll::Ready(Ok(frame)) = &poll {
-            self.network_thread.record_frame(count_body_bytes(&frame.body));
+            self.network_threads.record_frame(count_body_bytes(&frame.body));
         }
         poll
     }
@@ -170,7 +173,7 @@ mod tests {
     use tokio::time::timeout;
 
     use super::super::handshake::tests::connect_sessions;
-    use super::{Frame, Link, LinkResources, Location, MovableLink, NetworkThread, Rc, TcpStream};
+    use super::{Frame, Link, LinkResources, Location, MovableLink, NetworkThreads, Rc, TcpStream};
     use crate::FrameKind;
 
     fn create_frame(call_id: u64) -> Frame {
@@ -179,7 +182,7 @@ mod tests {
         Frame { kind: FrameKind::Request, method_id: 1, call_id, body }
     }
 
-    /// Runs `test` with two connected links, which move only when it sets `is_overloaded`.
+    /// Runs `test` with two connected links, which move only when it sets `thread_count`.
     async fn run_with_links(test: impl AsyncFnOnce([MovableLink; 2])) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
@@ -189,7 +192,7 @@ mod tests {
             let links =
                 [(client, client_session), (server, server_session)].map(|(socket, session)| {
                     let resources = Rc::new(LinkResources::new(None));
-                    MovableLink::start(socket, session, resources, NetworkThread::new(false).into())
+                    MovableLink::start(socket, session, resources, NetworkThreads::new(1).into())
                 });
             timeout(Duration::from_secs(60), test(links.map(Result::unwrap))).await.unwrap();
         };
@@ -205,7 +208,9 @@ mod tests {
         let receive_frames = async |link: &MovableLink, period: u64, handle: &dyn Fn(Frame)| {
             let (mut move_count, mut was_remote) = (0, is_remote(link));
             for call_id in 0..400 {
-                link.network_thread.is_overloaded.set((call_id / period).is_multiple_of(2));
+                link.network_threads
+                    .thread_count
+                    .set([1, 0, 3, 2, 0][(call_id / period % 5) as usize]);
                 let frame = poll_fn(|context| link.poll_receive(context)).await.unwrap();
                 assert!(frame == create_frame(call_id), "call_id={call_id} depth={depth}");
                 move_count += usize::from(was_remote != is_remote(link));
@@ -254,7 +259,7 @@ mod tests {
     async fn delivers_last_frame_and_end_of_link_that_is_dropped_on_network_thread() {
         run_with_links(async |links| {
             for link in &links {
-                link.network_thread.is_overloaded.set(true);
+                link.network_threads.thread_count.set(1);
                 link.move_link_if_overloaded();
                 assert!(is_remote(link));
             }
