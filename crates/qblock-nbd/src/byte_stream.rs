@@ -1,6 +1,7 @@
 //! What the server needs from a connection. It learns nothing about the peer's process or address.
 
 use std::io;
+use std::os::fd::OwnedFd;
 
 use futures::future::LocalBoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -22,6 +23,11 @@ pub trait ByteStream: AsyncRead + AsyncWrite + Sized + Unpin + 'static {
 
     /// Returns another handle for the calling thread. The connection stays open until both are dropped.
     fn duplicate_stream(&self) -> io::Result<Self>;
+
+    /// Returns a nonblocking descriptor through which another thread can write to the stream.
+    fn duplicate_descriptor(&self) -> io::Result<OwnedFd> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// Prepares the stream for the calling thread. On return, `has_hangup` holds for each of that
     /// thread's streams that its client had closed before it opened this one.

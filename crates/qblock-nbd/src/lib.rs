@@ -4,6 +4,7 @@
 //! [`ExportCatalog`], moves the resulting [`Session`] to any thread, and there calls
 //! [`Session::serve`] with a [`BlockDevice`]. [`NbdClient`] is a pipelined client.
 
+mod background_write;
 mod byte_stream;
 mod client;
 mod device;

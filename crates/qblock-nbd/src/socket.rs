@@ -1,7 +1,7 @@
 //! TCP and Unix stream sockets behind one type.
 
 use std::net::{Shutdown, SocketAddr};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{fmt, io};
@@ -83,8 +83,12 @@ impl ByteStream for Socket {
         }
     }
 
+    fn duplicate_descriptor(&self) -> io::Result<OwnedFd> {
+        get_descriptor(self).try_clone_to_owned()
+    }
+
     fn duplicate_stream(&self) -> io::Result<Self> {
-        let descriptor = get_descriptor(self).try_clone_to_owned()?;
+        let descriptor = self.duplicate_descriptor()?;
         Ok(match self {
             Self::Left(_) => Self::Left(TcpStream::from_std(descriptor.into())?),
             Self::Right(_) => Self::Right(UnixStream::from_std(descriptor.into())?),

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::mem;
+use std::os::fd::OwnedFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -12,10 +13,17 @@ use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::io::poll_read_buf;
 
+use crate::ByteStream;
+use crate::background_write::BackgroundWrite;
+
 const INPUT_BUFFER_BYTES: usize = 256 << 10;
 const MIN_READ_BYTES: usize = 8 << 10;
 const MAX_HEADER_BYTES: usize = 64;
 const MAX_SLICES_PER_WRITE: usize = 256;
+/// Copying this much into a socket takes several times as long as the two wake-ups of another thread.
+const MIN_BACKGROUND_BYTES: usize = 512 << 10;
+/// Bounds the time for which a background write delays a pause, and the release of its memory.
+const MAX_BACKGROUND_BYTES: usize = 4 << 20;
 
 static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
 
@@ -52,6 +60,10 @@ pub struct OutputQueue {
     buffered_bytes: usize,
     /// Headers that follow `buffers`.
     headers: BytesMut,
+    /// It sends the start of `buffers`, which keeps those bytes until the write has ended.
+    background_write: Option<BackgroundWrite>,
+    /// Set from a background write that has filled the socket until this thread's next write.
+    is_socket_full: bool,
 }
 
 impl OutputQueue {
@@ -82,8 +94,25 @@ impl OutputQueue {
 
     /// Returns the queued bytes, and copies no payload.
     pub fn list_buffers(&mut self) -> Vec<Bytes> {
+        assert!(!self.has_background_write(), "the number of sent bytes is not known");
         self.freeze_headers();
         self.buffers.iter().cloned().collect()
+    }
+
+    pub fn has_background_write(&self) -> bool {
+        self.background_write.is_some()
+    }
+
+    /// Is ready once no queued byte has been sent, or is being sent.
+    pub fn poll_background_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Some(write) = &mut self.background_write {
+            let result = ready!(write.poll_progress(context));
+            self.background_write = None;
+            let progress = result?;
+            self.is_socket_full = progress.is_socket_full;
+            self.remove_prefix(progress.written_bytes);
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// Writes until the queue is empty and `stream` is flushed.
@@ -92,20 +121,59 @@ impl OutputQueue {
         stream: &mut (impl AsyncWrite + Unpin),
         context: &mut Context<'_>,
     ) -> Poll<io::Result<()>> {
+        ready!(self.poll_background_write(context))?;
         self.freeze_headers();
         while !self.buffers.is_empty() {
-            let mut slices = SmallVec::<[IoSlice<'_>; MAX_SLICES_PER_WRITE]>::new();
-            let buffers = self.buffers.iter().take(MAX_SLICES_PER_WRITE);
-            slices.extend(buffers.map(|buffer| IoSlice::new(buffer)));
-            let written_bytes =
-                ready!(Pin::new(&mut *stream).poll_write_vectored(context, &slices))?;
-            drop(slices);
-            if written_bytes == 0 {
-                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
-            }
-            self.remove_prefix(written_bytes);
+            ready!(self.poll_write(stream, context))?;
         }
         Pin::new(stream).poll_flush(context)
+    }
+
+    /// Like [`Self::poll_flush`], but another thread writes a large queue if `stream` permits it.
+    pub fn poll_flush_in_background(
+        &mut self,
+        stream: &mut impl ByteStream,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.poll_background_write(context))?;
+            self.freeze_headers();
+            if self.buffered_bytes < MIN_BACKGROUND_BYTES {
+                return self.poll_flush(stream, context);
+            }
+            match (!self.is_socket_full).then(|| stream.duplicate_descriptor()) {
+                Some(Ok(socket)) => self.start_background_write(socket),
+                _ => ready!(self.poll_write(stream, context))?,
+            }
+        }
+    }
+
+    /// No background write may be running.
+    pub fn start_background_write(&mut self, socket: OwnedFd) {
+        let mut preceding_bytes = 0;
+        let buffers = self.buffers.iter().take(MAX_SLICES_PER_WRITE).take_while(|buffer| {
+            preceding_bytes += buffer.len();
+            preceding_bytes - buffer.len() < MAX_BACKGROUND_BYTES
+        });
+        self.background_write = Some(BackgroundWrite::start(socket, buffers.cloned().collect()));
+    }
+
+    fn poll_write(
+        &mut self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut slices = SmallVec::<[IoSlice<'_>; MAX_SLICES_PER_WRITE]>::new();
+        let buffers = self.buffers.iter().take(MAX_SLICES_PER_WRITE);
+        slices.extend(buffers.map(|buffer| IoSlice::new(buffer)));
+        let written_bytes = ready!(Pin::new(stream).poll_write_vectored(context, &slices))?;
+        drop(slices);
+        if written_bytes == 0 {
+            return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+        }
+        self.is_socket_full = false;
+        self.remove_prefix(written_bytes);
+        Poll::Ready(Ok(()))
     }
 
     fn freeze_headers(&mut self) {

@@ -84,6 +84,10 @@ impl Probe {
         replies: &mut ReplyQueue,
     ) -> Poll<io::Result<()>> {
         loop {
+            if !self.is_sent {
+                // The bytes of an earlier background write can already have been acknowledged.
+                ready!(replies.output.poll_background_write(context))?;
+            }
             self.is_sent = self.is_sent || replies.ensure_unsent_byte();
             let is_flushed = replies.output.poll_flush(stream, context)?.is_ready();
             let unacknowledged_bytes = get_socket(stream).count_unacknowledged_bytes()?;
@@ -94,5 +98,40 @@ impl Probe {
                 return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use tokio::io::AsyncReadExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::{ByteStream, Probe, ReplyQueue, RequestHeader, Stream};
+    use crate::wire::command;
+    use crate::{Listener, WriteTracker};
+
+    #[tokio::test]
+    async fn fails_if_client_has_closed_after_receiving_background_write() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = Listener::Tcp(listener).accept().await.unwrap();
+        let mut replies = ReplyQueue::new(false);
+        replies.output.push_payload("reply".into());
+        replies.output.start_background_write(socket.duplicate_descriptor().unwrap());
+        client.read_exact(&mut [0; 5]).await.unwrap();
+        drop(client);
+        let (tracker, mut stream) = (WriteTracker::default(), Stream::Left(socket));
+        let connection = tracker.add_connection(true);
+        let header =
+            RequestHeader { flags: 0, command: command::WRITE, cookie: 0, offset: 0, length: 1 };
+        let mut probe = Probe::new(header, &connection);
+
+        let result = poll_fn(|context| {
+            probe.poll_confirmation(context, &mut stream, &mut replies, &connection)
+        });
+
+        assert!(result.await.is_err());
     }
 }

@@ -225,6 +225,7 @@ impl<S: ByteStream> Session<S> {
             && requests.in_flight.is_empty()
             && requests.probed_write.is_none()
             && requests.held_write.is_none()
+            && !self.replies.output.has_background_write()
     }
 
     fn save_state<D: BlockDevice, F>(
@@ -380,8 +381,14 @@ impl<S: ByteStream> Session<S> {
     /// Sends the queued replies, or discards them after the first failure.
     fn poll_replies(&mut self, context: &mut Context<'_>) -> Poll<()> {
         if self.output_error.is_none() {
-            self.output_error =
-                ready!(self.replies.output.poll_flush(&mut self.stream, context)).err();
+            let output = &mut self.replies.output;
+            let flush = match &mut self.stream {
+                Stream::Left(socket) if !self.is_pausing => {
+                    output.poll_flush_in_background(socket, context)
+                }
+                stream => output.poll_flush(stream, context),
+            };
+            self.output_error = ready!(flush).err();
         }
         if self.output_error.is_some() {
             self.replies.output = OutputQueue::default();

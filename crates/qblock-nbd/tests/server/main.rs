@@ -1,5 +1,6 @@
 //! Tests of the server over real sockets, with an in-memory device.
 
+mod background_write;
 mod client;
 mod fuzzing;
 mod negotiation;

@@ -37,6 +37,8 @@ pub struct TestServer {
     /// `Session::has_lost_client` of each ended session.
     pub losses: RefCell<Vec<bool>>,
     pub shutdown: CancellationToken,
+    /// The control of the latest session.
+    pub pause: RefCell<Rc<PauseControl<Socket, u64>>>,
     write_tracker: WriteTracker,
 }
 
@@ -56,6 +58,7 @@ pub async fn run_with_server(test: impl AsyncFnOnce(&TestServer)) {
         open_count: Cell::new(0),
         losses: RefCell::default(),
         shutdown: CancellationToken::new(),
+        pause: RefCell::new(Rc::new(PauseControl::new(None))),
         write_tracker: WriteTracker::default(),
     });
     let tcp_listener = Listener::Tcp(tcp_listener);
@@ -113,7 +116,8 @@ impl TestServer {
         let Some(mut session) = negotiate(socket, &*self, tls_acceptor.as_ref()).await? else {
             return Ok(());
         };
-        let (pause, shutdown) = (PauseControl::new(None), self.shutdown.cancelled());
+        let (pause, shutdown) = (Rc::new(PauseControl::new(None)), self.shutdown.cancelled());
+        self.pause.replace(Rc::clone(&pause));
         let result = session.serve(&self.device, &self.write_tracker, &pause, shutdown).await;
         self.losses.borrow_mut().push(session.has_lost_client());
         result
