@@ -121,6 +121,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [request-path](request-path.md): The CPU floor of a request, and running it to completion.
 - [gateway-path](gateway-path.md): The gateway's request path, driven by replies.
 - [read-ahead](read-ahead.md): Prefetches for sequential readers, confirmed at each request.
+- [one-volume-on-several-cores](one-volume-on-several-cores.md): Further threads for the copies and ciphers of one reading volume.
 - [transport-costs](transport-costs.md): Faster page checksums, when the network thread pays, and why fewer copies and allocations did not.
 - [paced-writes](paced-writes.md): Sending large writes in parts, without a clear gain.
 - [third-vote](third-vote.md): How long a write waits for its third vote, and the round that replaces it.
