@@ -28,7 +28,7 @@ pub struct ReplicaStatus {
     pub is_receiving: bool,
     /// The newest mirror snapshot. A parent from outside the mirrored pool has none.
     pub last_snapshot: Option<String>,
-    /// Its age by this machine's clock. `None` unless the replica follows a source.
+    /// Its age by this machine's clock, or zero once it is synchronized. `None` in the other roles.
     pub lag_seconds: Option<u64>,
 }
 
@@ -53,17 +53,23 @@ pub fn summarize_mirrors(state: &ClusterState, unix_seconds: u64) -> Vec<MirrorS
 pub fn summarize_replicas(state: &ClusterState, unix_seconds: u64) -> Vec<ReplicaStatus> {
     let replicas = state.iter_volumes().filter(|it| it.trash.is_none()).filter_map(|volume| {
         let role = volume.replica?.role;
-        let snapshot =
-            volume.iter_live_snapshots().filter(|it| it.creator == SnapshotCreator::Mirror).last();
-        let is_following = matches!(role, ReplicaRole::Following | ReplicaRole::Synchronized);
+        let snapshots =
+            volume.iter_live_snapshots().filter(|it| it.creator == SnapshotCreator::Mirror);
+        let snapshot = snapshots.max_by_key(|snapshot| snapshot.created_unix_seconds);
+        let lag_seconds = match role {
+            ReplicaRole::Following => {
+                snapshot.map(|it| unix_seconds.saturating_sub(it.created_unix_seconds))
+            }
+            ReplicaRole::Synchronized => Some(0),
+            _ => None,
+        };
         Some(ReplicaStatus {
             name: volume.name.clone(),
             pool: volume.pool.clone(),
             role: role.get_name(),
             is_receiving: volume.receive.is_some(),
             last_snapshot: snapshot.map(|snapshot| snapshot.name.clone()),
-            lag_seconds: (snapshot.filter(|_| is_following))
-                .map(|snapshot| unix_seconds.saturating_sub(snapshot.created_unix_seconds)),
+            lag_seconds,
         })
     });
     let mut replicas = Vec::from_iter(replicas);

@@ -85,6 +85,10 @@ impl StateMachine {
         context: CommandContext,
     ) -> CommandResult {
         let mut volume = restore_closed_claims(self.find_volume(name)?);
+        // A loss keeps the health degraded, also in the trash.
+        if volume.trash.is_some() && !matches!(command, VolumeCommand::AcceptLosses { .. }) {
+            return Err(ControlError::VolumeNotFound { name: volume.name });
+        }
         if let VolumeCommand::Attach { .. }
         | VolumeCommand::Transfer { .. }
         | VolumeCommand::Revert { .. }
@@ -169,8 +173,7 @@ impl StateMachine {
     }
 
     pub(super) fn find_volume(&self, name: String) -> Result<&VolumeEntry, ControlError> {
-        let volume = self.state.find_volume(&name).filter(|volume| volume.trash.is_none());
-        let volume = volume.ok_or(ControlError::VolumeNotFound { name })?;
+        let volume = self.state.find_volume(&name).ok_or(ControlError::VolumeNotFound { name })?;
         check_not_deleting(volume)?;
         Ok(volume)
     }

@@ -1,6 +1,6 @@
 //! The decisions of a mirror about one volume and its replica. They depend only on the two entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_protocol::{LayerId, ReplicaRole, Snapshot, SnapshotCreator, VolumeEntry};
 
@@ -67,12 +67,30 @@ impl<'a> Pair<'a> {
         }
     }
 
-    /// Lists the snapshots that the replica lacks, the oldest first, up to the one at `last_layer_id`.
-    pub fn list_missing_layers(&self, last_layer_id: LayerId) -> Vec<LayerId> {
-        let is_missing = |snapshot: &&Snapshot| {
-            snapshot.layer_id < last_layer_id
-                && snapshot.creator != SnapshotCreator::Mirror
-                && !self.has_copy(snapshot.layer_id)
+    /// Returns whether the replica has the final content of a demoted source. A further snapshot could
+    /// stay uncopied at the promotion, and would then look like a divergence.
+    pub fn is_synchronized(&self) -> bool {
+        let get_role = |volume: &VolumeEntry| volume.replica.map(|replica| replica.role);
+        let Some(ReplicaRole::Demoted { head_layer_id }) = get_role(self.source) else {
+            return false;
+        };
+        self.target.and_then(get_role) == Some(ReplicaRole::Synchronized)
+            && self.source.iter_live_snapshots().last().is_some_and(|snapshot| {
+                snapshot.layer_id >= head_layer_id && self.has_copy(snapshot.layer_id)
+            })
+    }
+
+    /// Lists the snapshots that the replica lacks, the oldest first, up to the one at `last_layer_id`. It
+    /// needs an earlier mirror snapshot only if that is one of `parent_layer_ids`.
+    pub fn list_missing_layers(
+        &self,
+        last_layer_id: LayerId,
+        parent_layer_ids: &BTreeSet<LayerId>,
+    ) -> Vec<LayerId> {
+        let is_missing = |&&Snapshot { layer_id, creator, .. }: &&Snapshot| {
+            layer_id < last_layer_id
+                && (creator != SnapshotCreator::Mirror || parent_layer_ids.contains(&layer_id))
+                && !self.has_copy(layer_id)
         };
         let layer_ids = self.source.iter_live_snapshots().filter(is_missing).map(|it| it.layer_id);
         layer_ids.chain([last_layer_id]).collect()
@@ -107,10 +125,13 @@ impl<'a> Pair<'a> {
         snapshots.map(|it| it.layer_id).filter(|layer_id| !kept_ids.contains(layer_id)).collect()
     }
 
-    /// Lists the replica's old mirror snapshots, and its copies of deleted snapshots.
-    pub fn list_expired_target_layers(&self) -> Vec<LayerId> {
+    /// Lists the replica's old mirror snapshots, and its copies of deleted snapshots. The copies of the
+    /// source's `parent_layer_ids` stay, because their clones can be copied later.
+    pub fn list_expired_target_layers(&self, parent_layer_ids: &BTreeSet<LayerId>) -> Vec<LayerId> {
+        let source_ids =
+            self.list_kept_layers().into_iter().chain(parent_layer_ids.iter().copied());
         let kept_ids =
-            Vec::from_iter(self.list_kept_layers().iter().map(|id| self.copies[id].layer_id));
+            Vec::from_iter(source_ids.filter_map(|id| Some(self.copies.get(&id)?.layer_id)));
         let is_expired = |snapshot: &&Snapshot| match self.is_own(snapshot) {
             true => !kept_ids.contains(&snapshot.layer_id),
             false => self.is_copy_of_deleted(snapshot),

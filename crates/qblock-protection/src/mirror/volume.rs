@@ -26,7 +26,7 @@ impl Cycle<'_> {
     pub(super) async fn run_task(&self, volume_id: VolumeId, task: &Task) -> Result<bool> {
         let Ok(source) = self.source.get_volume(volume_id) else { return Ok(false) };
         let result = match task.is_in_pool {
-            true => self.copy_volume(&source).await,
+            true => self.copy_volume(&source, task).await,
             false => self.copy_parent(&source, task).await.map(|()| false),
         };
         if result.is_err() && self.is_deleted(volume_id, None).await {
@@ -35,7 +35,7 @@ impl Cycle<'_> {
         result.with_context(|| format!("cannot mirror volume {:?}", source.name))
     }
 
-    async fn copy_volume(&self, source: &VolumeEntry) -> Result<bool> {
+    async fn copy_volume(&self, source: &VolumeEntry, task: &Task) -> Result<bool> {
         let (volume_id, target) = (source.volume_id, self.find_replica(source));
         if target.as_ref().is_some_and(|target| target.replica.is_none()) {
             // After a planned switch, the mirror of the other direction takes over.
@@ -50,6 +50,9 @@ impl Cycle<'_> {
         if pair.has_diverged() {
             return Err(create_divergence_error(&source.name));
         }
+        if pair.is_synchronized() {
+            return Ok(false);
+        }
         // This bounds the space that a stalled mirror retains at the source.
         delete_snapshots(&self.source, volume_id, pair.list_expired_source_layers()).await?;
         let name = format!("{}{:08x}", format_snapshot_prefix(self.link_id), rand::random::<u32>());
@@ -60,7 +63,7 @@ impl Cycle<'_> {
         let last_layer_id =
             source.find_snapshot(&name).context("its snapshot was deleted")?.layer_id;
         let pair = Pair::new(&source, target.as_deref(), self.link_id);
-        for layer_id in pair.list_missing_layers(last_layer_id) {
+        for layer_id in pair.list_missing_layers(last_layer_id, &task.parent_layer_ids) {
             let result = self.copy_snapshot(volume_id, layer_id).await;
             if result.is_err()
                 && (layer_id == last_layer_id || !self.is_deleted(volume_id, Some(layer_id)).await)
@@ -69,7 +72,7 @@ impl Cycle<'_> {
             }
         }
         self.copy_settings(volume_id).await?;
-        self.delete_expired_snapshots(volume_id).await?;
+        self.delete_expired_snapshots(volume_id, task).await?;
         Ok(true)
     }
 
@@ -225,14 +228,14 @@ impl Cycle<'_> {
         Ok(())
     }
 
-    async fn delete_expired_snapshots(&self, volume_id: VolumeId) -> Result<()> {
+    async fn delete_expired_snapshots(&self, volume_id: VolumeId, task: &Task) -> Result<()> {
         let (source, target) = self.get_entries(volume_id)?;
         let Some(target) = target.filter(|target| target.replica.is_some()) else { return Ok(()) };
         let pair = Pair::new(&source, Some(&target), self.link_id);
         // Another mirror can have received a snapshot that the cached state of the source lacks.
         if !pair.has_diverged() {
-            delete_snapshots(&self.target, target.volume_id, pair.list_expired_target_layers())
-                .await?;
+            let layer_ids = pair.list_expired_target_layers(&task.parent_layer_ids);
+            delete_snapshots(&self.target, target.volume_id, layer_ids).await?;
             delete_snapshots(&self.source, volume_id, pair.list_expired_source_layers()).await?;
         }
         Ok(())

@@ -1,11 +1,13 @@
 use bytes::Bytes;
 use proptest::collection::vec;
-use proptest::prelude::{ProptestConfig, Strategy, any, proptest};
-use proptest::sample::Index;
+use proptest::prelude::{ProptestConfig, Strategy, any, prop_oneof, proptest};
+use proptest::sample::{Index, select};
 use proptest::test_runner::RngSeed;
 use qblock_protocol::SnapshotIdentity;
 
 use super::{Base, Change, Header, StreamError, StreamReader, StreamWriter};
+
+const END_FRAME_BYTES: usize = 21;
 
 fn create_header() -> Header {
     Header {
@@ -82,6 +84,29 @@ proptest! {
     }
 
     #[test]
+    fn accepts_only_ascending_changes_of_snapshot_among_frames_with_valid_checksums(
+        frames in vec(
+            (
+                select(b"DDZZEHx".to_vec()),
+                prop_oneof![0..100u64, (1 << 20) - 50..(1u64 << 20) + 50, u64::MAX - 50..],
+                0..50u32,
+            ),
+            0..4,
+        ),
+    ) {
+        let mut writer = StreamWriter::new(Vec::new(), &create_header()).unwrap();
+        for (kind, offset, length) in frames {
+            let data = b"DH".contains(&kind).then(|| Bytes::from(vec![1; length as usize]));
+            writer.write_frame(kind, offset, length, data.as_slice()).unwrap();
+        }
+
+        let changes = decode_stream(&writer.finish().unwrap()).map_or(Vec::new(), |it| it.1);
+
+        assert!(changes.iter().all(|change| change.length > 0 && change.get_end() <= 1 << 20));
+        assert!(changes.windows(2).all(|pair| pair[0].get_end() <= pair[1].offset));
+    }
+
+    #[test]
     fn reports_every_truncation(changes in generate_changes(), length: Index) {
         let bytes = encode_stream(&changes);
 
@@ -114,5 +139,3 @@ proptest! {
         assert_eq!(decode_stream(&bytes).is_ok(), count == 0);
     }
 }
-
-const END_FRAME_BYTES: usize = 21;

@@ -12,7 +12,7 @@ use crate::support::{MIB, TestCluster, TestVolume, generate_data, wait_until};
 const BLOCK: usize = 64 << 10;
 const CONTROLLER_NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
 
-fn erase_disk(cluster: &TestCluster, name: &str) {
+pub fn erase_disk(cluster: &TestCluster, name: &str) {
     cluster.kill_process(name);
     fs::remove_dir_all(cluster.get_data_path(name)).unwrap();
 }
@@ -31,8 +31,8 @@ fn lose_writes(prepare: impl FnOnce(&TestCluster)) -> (TestCluster, TestVolume) 
     (cluster, volume)
 }
 
-/// Steps 1 to 3 of "Loss of a group's majority". `node-2` does not return.
-fn prepare_rebuild(cluster: &TestCluster) {
+/// Steps 1 to 3 of "Loss of a group's majority". `node-2` does not return. Returns the report of step 3.
+pub fn replace_lost_nodes(cluster: &TestCluster) -> Value {
     ["node-0", "node-1"].iter().for_each(|name| cluster.start_process(name));
     cluster.run("cluster add-node");
     cluster.run("node remove node-2 --force");
@@ -40,9 +40,11 @@ fn prepare_rebuild(cluster: &TestCluster) {
         let output = cluster.create_command("group rebuild --json").output().unwrap();
         serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()
     };
-    let report = wait_until(read_report, |report| {
-        report["groups"].as_array().is_some_and(|it| it.len() == 16)
-    });
+    wait_until(read_report, |report| report["groups"].as_array().is_some_and(|it| it.len() == 16))
+}
+
+fn prepare_rebuild(cluster: &TestCluster) {
+    let report = replace_lost_nodes(cluster);
     assert_eq!(report["volumes"], json!([{ "name": "disk", "stripe_indexes": [0, 1, 2, 3] }]));
     assert_eq!(cluster.run("loss list").trim(), "No losses.");
 }

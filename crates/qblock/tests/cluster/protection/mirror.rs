@@ -1,6 +1,7 @@
 //! Mirroring between two clusters.
 
 use std::thread;
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -17,13 +18,13 @@ fn start_sites() -> [TestCluster; 2] {
     sites
 }
 
-fn format_mirror_command(source: &TestCluster) -> String {
+pub(super) fn format_mirror_command(source: &TestCluster) -> String {
     format!("mirror run --source {} --pool show --once", source.path().display())
 }
 
 /// Returns the number of copied bytes.
 #[track_caller]
-fn run_cycle(source: &TestCluster, target: &TestCluster) -> usize {
+pub(super) fn run_cycle(source: &TestCluster, target: &TestCluster) -> usize {
     target.run_json(&format_mirror_command(source))["copied_bytes"].as_u64().unwrap() as usize
 }
 
@@ -89,6 +90,10 @@ fn follows_clones_snapshots_revert_rename_and_reused_names() {
     assert_eq!(run_cycle(first, second), 0);
     assert_eq!(list_snapshot_names(first, "a").len(), 2);
     assert_eq!(list_snapshot_names(first, "a"), list_snapshot_names(second, "a"));
+    // The next cycle would delete this snapshot.
+    first.run(&format!("volume clone a@{} d --pool show", list_snapshot_names(first, "a")[0]));
+    assert_eq!(run_cycle(first, second), 0);
+    assert_same_image((first, "d"), (second, "d"));
 }
 
 #[test]
@@ -132,6 +137,9 @@ fn promotes_last_complete_snapshot_and_fails_back_incrementally() {
     assert_refuses_writes(second, "disk");
     first.assert_fails("mirror promote disk", "--force");
     assert_eq!([run_cycle(first, second), run_cycle(second, first)], [0, BLOCK]);
+    let final_names = list_snapshot_names(second, "disk");
+    run_cycle(second, first);
+    assert_eq!(list_snapshot_names(second, "disk"), final_names);
     second.assert_fails("mirror promote disk", "--force");
     first.run("mirror promote disk");
     assert_same_image((first, "disk"), (second, "disk"));
@@ -141,4 +149,33 @@ fn promotes_last_complete_snapshot_and_fails_back_incrementally() {
     assert_eq!(run_cycle(first, second), 3 * MIB + BLOCK);
     assert_same_image((first, "disk"), (second, "disk"));
     assert_eq!(read_replica(second)["role"], "following");
+}
+
+/// The delay of the kill grows until the cycle ends before it.
+#[test]
+fn promotes_image_of_source_after_kill_at_any_time() {
+    let [first, second] = &start_sites();
+    first.run("volume create disk --size 4MiB --pool show");
+    run_cycle(first, second);
+    let (mut previous_image, mut delay) = (export_image(first, "disk"), Duration::from_millis(40));
+    let guest = first.open_volume(0, "disk");
+    loop {
+        guest.write_all(0, &generate_data(delay.as_millis() as u64, 4 * MIB));
+        let mut mirror = second.start_service(&format_mirror_command(first));
+        thread::sleep(delay);
+        let exit_status = mirror.0.try_wait().unwrap();
+        drop(mirror);
+
+        second.run("mirror promote disk --force");
+
+        let image = export_image(second, "disk");
+        let is_current = guest.read(0, 4 * MIB).unwrap() == image;
+        if let Some(exit_status) = exit_status {
+            assert!(exit_status.success() && is_current, "exit_status={exit_status}");
+            return;
+        }
+        assert!(is_current || image == previous_image, "delay={delay:?}");
+        second.run_until_success("mirror resync disk");
+        (previous_image, delay) = (image, delay * 3 / 2);
+    }
 }

@@ -1,5 +1,6 @@
 //! Snapshot streams, schedules, the trash and mirroring.
 
+mod losses;
 mod mirror;
 mod schedules;
 mod streams;

@@ -2,23 +2,30 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::TcpStream;
 use std::process::Stdio;
 
 use super::{
     BLOCK, SMALL_CLUSTER, assert_same_image, export_image, list_names, list_snapshot_names,
     trim_data, write_data,
 };
-use crate::support::{KillOnDrop, MIB, TestCluster, TestVolume, wait_until};
+use crate::support::{
+    KillOnDrop, MIB, TestCluster, TestVolume, generate_loopback_address, wait_until,
+};
 
 #[track_caller]
-fn send_stream(cluster: &TestCluster, arguments: &str) -> Vec<u8> {
+pub(super) fn send_stream(cluster: &TestCluster, arguments: &str) -> Vec<u8> {
     let output = cluster.create_command(&format!("snapshot send {arguments}")).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     output.stdout
 }
 
 /// Returns the error message of a failure.
-fn receive_stream(cluster: &TestCluster, name: &str, stream: &[u8]) -> Result<(), String> {
+pub(super) fn receive_stream(
+    cluster: &TestCluster,
+    name: &str,
+    stream: &[u8],
+) -> Result<(), String> {
     let path = cluster.resolve_path("input.stream");
     fs::write(&path, stream).unwrap();
     let mut command = cluster.create_command(&format!("snapshot receive {name}"));
@@ -27,7 +34,12 @@ fn receive_stream(cluster: &TestCluster, name: &str, stream: &[u8]) -> Result<()
 }
 
 #[track_caller]
-fn assert_refused(cluster: &TestCluster, name: &str, stream: &[u8], expected_text: &str) {
+pub(super) fn assert_refused(
+    cluster: &TestCluster,
+    name: &str,
+    stream: &[u8],
+    expected_text: &str,
+) {
     let error = receive_stream(cluster, name, stream).unwrap_err();
     assert!(error.contains(expected_text), "error={error}");
 }
@@ -130,4 +142,54 @@ fn changes_nothing_after_damaged_stream_wrong_base_or_kill() {
     assert_eq!(list_snapshot_names(&cluster, "copy"), ["first", "own", "second"]);
     assert_same_image((&cluster, "disk@second"), (&cluster, "copy"));
     assert!(export_image(&cluster, "copy@own") == written_image);
+}
+
+#[test]
+#[ignore = "requires rclone, zstd and moto_server"]
+fn restores_chain_through_s3_with_documented_commands() {
+    let (cluster, address) = (TestCluster::start(SMALL_CLUSTER), generate_loopback_address());
+    let script = format!("exec moto_server -H {} -p {} &>moto.log", address.ip(), address.port());
+    let _server = KillOnDrop(cluster.create_script_command(&script).spawn().unwrap());
+    wait_until(|| TcpStream::connect(address).is_ok(), |&is_listening| is_listening);
+    let config = format!(
+        "[s3]\ntype = s3\nprovider = Other\nendpoint = http://{address}\nenv_auth = false\n\
+         access_key_id = test\nsecret_access_key = test\n"
+    );
+    fs::write(cluster.resolve_path("rclone.conf"), config).unwrap();
+    let environment = "export RCLONE_CONFIG=rclone.conf; unset AWS_CA_BUNDLE";
+    let section = include_str!("../../../../../docs/backup.md").split("### S3").nth(1).unwrap();
+    let run_step = |index: usize, variables: &str| {
+        let (commands, _) =
+            section.split("```sh\n").nth(index + 1).unwrap().split_once("```").unwrap();
+        cluster.run_script(&format!(
+            "qblock() {{ $QBLOCK \"$@\"; }}; {environment}
+             remote=s3:backups chain=disk/1 volume=disk {variables}\n{commands}"
+        ));
+    };
+    // Without versioning, the mock returns a version ID that it then refuses.
+    cluster.run_script(&format!(
+        "{environment}; rclone mkdir s3:backups; rclone backend versioning s3:backups Enabled"
+    ));
+    cluster.run("volume create disk --size 16MiB");
+    write_data(&cluster, "disk", 0, 12 * MIB);
+    cluster.run("snapshot create disk@start");
+    let mut images = Vec::new();
+
+    for index in 0..4_usize {
+        match index {
+            1 => trim_data(&cluster, "disk", MIB + 512, 4 * MIB),
+            2 => cluster.run_until_success("snapshot revert disk@start --yes"),
+            3 => drop(cluster.run("volume resize disk --size 24MiB")),
+            _ => {}
+        }
+        write_data(&cluster, "disk", 7 * index * MIB, 100_000);
+        run_step(index.min(1), &format!("current=t{index} previous=t{}", index.saturating_sub(1)));
+        images.push(export_image(&cluster, "disk"));
+    }
+    cluster.run_until_success("volume delete disk --yes");
+    run_step(2, "restored=copy");
+
+    for (index, image) in images.iter().enumerate() {
+        assert!(export_image(&cluster, &format!("copy@t{index}")) == *image, "index={index}");
+    }
 }

@@ -3,6 +3,7 @@
 mod machine;
 mod online_changes;
 mod ownership;
+mod second_site;
 
 use qblock::launcher::Signal;
 use qblock_nbd::ErrorCode;
@@ -21,15 +22,9 @@ fn fill_cluster(cluster: &TestCluster) {
     filler.disconnect();
 }
 
-#[test]
-#[ignore = "requires Debian on x86-64 with e2fsprogs, and downloads QEMU and a kernel with apt-get"]
-fn guest_survives_node_kill_gateway_restart_migration_and_full_cluster() {
-    let guest_directory = prepare_guest();
-    let cluster = TestCluster::start("--nodes 4 --quota 128MiB --gateways 2");
-    let start_machine = |gateway_index, extra_arguments| {
-        let address = cluster.get_gateway_address(gateway_index);
-        VirtualMachine::start(&guest_directory, &address, "workstation", 120, extra_arguments)
-    };
+/// The volume `workstation` is a clone of an ext4 image.
+fn start_cluster_with_clone(options: &str) -> TestCluster {
+    let cluster = TestCluster::start(options);
     cluster.run_script(
         "mkdir files
          head -c 256K /dev/urandom | tee files/golden | md5sum > files/golden.md5
@@ -38,6 +33,18 @@ fn guest_survives_node_kill_gateway_restart_migration_and_full_cluster() {
          $QBLOCK snapshot create golden@v1
          $QBLOCK volume clone golden@v1 workstation",
     );
+    cluster
+}
+
+#[test]
+#[ignore = "requires Debian on x86-64 with e2fsprogs, and downloads QEMU and a kernel with apt-get"]
+fn guest_survives_node_kill_gateway_restart_migration_and_full_cluster() {
+    let guest_directory = prepare_guest();
+    let cluster = start_cluster_with_clone("--nodes 4 --quota 128MiB --gateways 2");
+    let start_machine = |gateway_index, extra_arguments| {
+        let address = cluster.get_gateway_address(gateway_index);
+        VirtualMachine::start(&guest_directory, &address, "workstation", 120, extra_arguments)
+    };
     let mut source = start_machine(0, "");
     source.wait_for_success();
     source
