@@ -5,23 +5,18 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Once;
 
 use qblock_nbd::Address;
 use serde_json::{Value, json};
 
 use crate::support::{KillOnDrop, TIMEOUT, wait_until};
 
-static PREPARATION: Once = Once::new();
-
 /// Builds QEMU's launcher, the kernel and the initramfs, and returns their directory.
 pub fn prepare_guest() -> PathBuf {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/qemu-guest/prepare");
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("qemu-guest");
-    PREPARATION.call_once(|| {
-        let output = Command::new(script).arg(&directory).output().unwrap();
-        assert!(output.status.success(), "output={output:?}");
-    });
+    let output = Command::new(script).arg(&directory).output().unwrap();
+    assert!(output.status.success(), "output={output:?}");
     directory
 }
 
