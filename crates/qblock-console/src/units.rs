@@ -1,5 +1,7 @@
 //! Parsers and formatters for the values that users type.
 
+use std::fmt;
+use std::str::FromStr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytesize::ByteSize;
@@ -86,6 +88,36 @@ pub fn parse_switch(text: &str) -> Result<bool, String> {
 /// Removes the white space around a name that the controllers validate or look up.
 pub fn parse_name(text: &str) -> Result<String, String> {
     Some(text.trim().to_owned()).filter(|name| !name.is_empty()).ok_or("expected a name".into())
+}
+
+/// An argument of the form `NAME@SNAPSHOT`.
+#[derive(Clone)]
+pub struct SnapshotName {
+    pub volume: String,
+    pub snapshot: String,
+}
+
+impl SnapshotName {
+    pub fn get_parts(&self) -> (&str, &str) {
+        (&self.volume, &self.snapshot)
+    }
+}
+
+impl FromStr for SnapshotName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split_once('@').map(|names| (parse_name(names.0), parse_name(names.1))) {
+            Some((Ok(volume), Ok(snapshot))) => Ok(Self { volume, snapshot }),
+            _ => Err("expected NAME@SNAPSHOT, such as golden@v1"),
+        }
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}", format!("{}@{}", self.volume, self.snapshot))
+    }
 }
 
 /// Parses the name of a process, host or rack. The result is safe as a file name.

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::io;
 
+use qblock_audit::{Event, Outcome};
 use qblock_client::ExportName;
 use qblock_nbd::{ByteStream, ExportCatalog, ExportInfo, Session, negotiate};
 use tokio::sync::oneshot;
@@ -19,6 +20,8 @@ pub struct WorkerPool<S> {
 /// The exports as one negotiating connection sees them.
 struct ConnectionCatalog<'a, S> {
     pool: &'a WorkerPool<S>,
+    /// The client, for the audit trail.
+    origin: Option<String>,
     session_sender: Cell<Option<oneshot::Sender<Session<S>>>>,
 }
 
@@ -29,7 +32,8 @@ impl<S: ByteStream> WorkerPool<S> {
         stream: S,
         tls_acceptor: Option<&TlsAcceptor>,
     ) -> io::Result<()> {
-        let catalog = ConnectionCatalog { pool: self, session_sender: Cell::new(None) };
+        let origin = stream.describe_peer();
+        let catalog = ConnectionCatalog { pool: self, origin, session_sender: Cell::new(None) };
         if let Some(session) = negotiate(stream, &catalog, tls_acceptor).await? {
             let sender = catalog.session_sender.take().expect("a session has opened its export");
             // If the worker has stopped, this closes the connection.
@@ -78,7 +82,10 @@ impl<S: ByteStream> ExportCatalog for ConnectionCatalog<'_, S> {
             is_reconnecting,
             reply,
         };
-        let export = self.pool.send_export_command(name, create_command).await?;
+        let result = self.pool.send_export_command(name, create_command).await;
+        let event = Event::new("nbd.open", Some(name)).with_origin(self.origin.clone());
+        let export = result.inspect_err(|error| event.record_error(Outcome::Failed, error))?;
+        event.record(Outcome::Ok);
         self.session_sender.set(Some(export.session_sender));
         Ok(export.info)
     }

@@ -1,20 +1,10 @@
 //! Binding NBD listeners. NBD has no authentication of its own, so a listener without TLS must be
 //! unreachable from other machines.
 
-use std::fs::{self, Permissions};
-use std::io;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
-use std::path::Path;
-
 use qblock_nbd::{Address, Listener};
-use qblock_rpc::bind_tcp_listener;
-use tokio::net::{UnixListener, UnixSocket, UnixStream};
+use qblock_rpc::{bind_tcp_listener, bind_unix_listener};
 
 use crate::GatewayError;
-
-/// The gateway's user and group may connect.
-const SOCKET_MODE: u32 = 0o660;
-const SOCKET_BACKLOG: u32 = 1024;
 
 pub fn check_address(address: &Address, has_tls: bool) -> Result<(), GatewayError> {
     match address {
@@ -31,34 +21,6 @@ pub async fn bind_listener(address: &Address) -> Result<Listener, GatewayError> 
         Address::Unix(path) => bind_unix_listener(path).await.map(Listener::Unix),
     };
     result.map_err(|source| GatewayError::Listen { address: address.clone(), source })
-}
-
-async fn bind_unix_listener(path: &Path) -> io::Result<UnixListener> {
-    if is_stale_socket(path).await? {
-        fs::remove_file(path)?;
-    }
-    let socket = UnixSocket::new_stream()?;
-    socket.bind(path)?;
-    // No client can connect before `listen`, so the umask never decides who has access.
-    fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
-    socket.listen(SOCKET_BACKLOG)
-}
-
-/// Returns whether `path` is a socket whose process has exited.
-async fn is_stale_socket(path: &Path) -> io::Result<bool> {
-    let metadata = fs::symlink_metadata(path).ok().filter(|it| it.file_type().is_socket());
-    let Some(metadata) = metadata else { return Ok(false) };
-    match UnixStream::connect(path).await.map_err(|error| error.kind()) {
-        Err(kind @ io::ErrorKind::PermissionDenied) => {
-            let owner_id = metadata.uid();
-            let message = format!(
-                "this user may not use the socket that uid={owner_id} has created; delete it if its \
-                 gateway has stopped"
-            );
-            Err(io::Error::new(kind, message))
-        }
-        result => Ok(matches!(result, Err(io::ErrorKind::ConnectionRefused))),
-    }
 }
 
 #[cfg(test)]

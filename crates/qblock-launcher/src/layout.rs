@@ -14,6 +14,7 @@ use qblock_protocol::{REPLICA_COUNT, Role};
 use tokio::net::TcpSocket;
 use toml::{Table, Value, toml};
 
+use super::process::ADMIN_SERVICES;
 use super::{LocalCluster, LocalProcess};
 use crate::provisioning::{MAX_CERTIFICATE_LIFETIME, Provisioner, create_private_directory};
 
@@ -132,6 +133,18 @@ impl LocalCluster {
         let address = self.find_free_addresses()?.take_address()?;
         let monitor = LocalProcess::new(self.directory.path(), Role::Monitor, 0);
         self.create_process((monitor, toml! { cluster = "." listen = address }))
+    }
+
+    /// Creates the directory of each service with an admin certificate that the cluster lacks.
+    pub fn create_admin_services(&self) -> Result<()> {
+        let _lock = self.lock_layout()?;
+        for (noun, config) in ADMIN_SERVICES {
+            let process = LocalProcess::with_noun(self.directory.path(), Role::Admin, noun, 0);
+            if !process.get_config_path().exists() {
+                self.create_process((process, config.parse()?))?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the [`ClusterLayout::nbd_port`] that gives the first gateway its address.
@@ -283,7 +296,13 @@ fn write_process_directory(
     (process, config): &(LocalProcess, Table),
 ) -> Result<()> {
     let path = process.directory();
-    provisioner.issue_directory(process.role(), process.name(), MAX_CERTIFICATE_LIFETIME, path)?;
+    provisioner.issue_directory(
+        process.role(),
+        process.name(),
+        &[],
+        MAX_CERTIFICATE_LIFETIME,
+        path,
+    )?;
     create_private_directory(&path.join("data"))?;
     process.write_config(config)
 }

@@ -22,8 +22,11 @@ use super::wait_until;
 const CONFIG_FILE: &str = "config.toml";
 /// The roles of local processes, in the order in which a cluster stops: gateways need the others to
 /// detach cleanly, and controllers must not see nodes fail.
-pub(super) const LOCAL_ROLES: [Role; 4] =
-    [Role::Monitor, Role::Gateway, Role::Controller, Role::Node];
+pub(super) const LOCAL_ROLES: [Role; 5] =
+    [Role::Admin, Role::Monitor, Role::Gateway, Role::Controller, Role::Node];
+/// The processes with an admin certificate: the noun of each one's `run` command, and its configuration.
+pub(super) const ADMIN_SERVICES: &[(&str, &str)] =
+    &[("api", "cluster = '.'\nsocket = 'api.sock'"), ("scheduler", "cluster = '.'")];
 /// Time that a process which was just killed can take to release its lock.
 pub(super) const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const QUOTED_LOG_LINE_COUNT: usize = 5;
@@ -41,20 +44,33 @@ pub struct LocalProcess {
 
 impl LocalProcess {
     pub(super) fn new(cluster_path: &Path, role: Role, index: u32) -> Self {
-        let name = format!("{role}-{index}");
+        Self::with_noun(cluster_path, role, &role.to_string(), index)
+    }
+
+    /// The process runs the command `qblock NOUN run`.
+    pub(super) fn with_noun(cluster_path: &Path, role: Role, noun: &str, index: u32) -> Self {
+        let name = format!("{noun}-{index}");
         Self { role, index, directory: cluster_path.join(&name), name }
     }
 
     /// Returns the process called `name` if its directory is complete.
     pub(super) fn find(cluster_path: &Path, name: &str) -> Option<Self> {
-        let (prefix, index) = name.split_once('-')?;
-        let role = Role::from_name(prefix).filter(|role| LOCAL_ROLES.contains(role))?;
-        let process = Self::new(cluster_path, role, index.parse().ok()?);
+        let (noun, index) = name.split_once('-')?;
+        let role = match ADMIN_SERVICES.iter().any(|&(service, _)| service == noun) {
+            true => Role::Admin,
+            false => Role::from_name(noun)
+                .filter(|&it| it != Role::Admin && LOCAL_ROLES.contains(&it))?,
+        };
+        let process = Self::with_noun(cluster_path, role, noun, index.parse().ok()?);
         (process.name == name && process.get_config_path().exists()).then_some(process)
     }
 
     pub fn role(&self) -> Role {
         self.role
+    }
+
+    fn get_noun(&self) -> &str {
+        self.name.split_once('-').map_or(&self.name, |(noun, _)| noun)
     }
 
     pub fn index(&self) -> u32 {
@@ -91,6 +107,12 @@ impl LocalProcess {
         let config = self.read_config()?;
         let address = config.get("listen").and_then(|value| value.as_str()?.parse().ok());
         address.with_context(|| format!("{:?} needs listen = \"IP:PORT\"", self.get_config_path()))
+    }
+
+    /// Returns the path of the Unix socket in the process's configuration, if any.
+    pub fn read_socket_path(&self) -> Result<Option<PathBuf>> {
+        let config = self.read_config()?;
+        Ok(config.get("socket").and_then(|value| Some(self.directory.join(value.as_str()?))))
     }
 
     pub fn is_running(&self) -> bool {
@@ -157,7 +179,7 @@ impl LocalProcess {
         }
         write_pid_file("\n")?;
         let child = Command::new(executable)
-            .args([&self.role.to_string(), "run", "--config"])
+            .args([self.get_noun(), "run", "--config"])
             .arg(self.get_config_path())
             .envs(self.is_small_node().then_some(("MIMALLOC_ALLOW_THP", "0")))
             .current_dir("/")

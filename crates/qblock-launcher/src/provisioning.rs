@@ -70,9 +70,11 @@ impl Provisioner {
         &self,
         role: Role,
         name: &str,
+        pools: &[String],
         lifetime: Duration,
     ) -> Result<Credentials> {
-        Ok(self.authority.issue_credentials(role, name, SystemTime::now() + lifetime)?)
+        let expiry_time = SystemTime::now() + lifetime;
+        Ok(self.authority.issue_credentials_with_pools(role, name, pools, expiry_time)?)
     }
 
     /// Returns a certificate for `public_key_pem`, as PEM.
@@ -80,10 +82,17 @@ impl Provisioner {
         &self,
         role: Role,
         name: &str,
+        pools: &[String],
         public_key_pem: &str,
         lifetime: Duration,
     ) -> Result<String> {
-        Ok(self.authority.sign_key(role, name, public_key_pem, SystemTime::now() + lifetime)?)
+        Ok(self.authority.sign_key(
+            role,
+            name,
+            pools,
+            public_key_pem,
+            SystemTime::now() + lifetime,
+        )?)
     }
 
     /// Writes a cluster directory with new credentials. An existing one must have the same owner.
@@ -91,6 +100,7 @@ impl Provisioner {
         &self,
         role: Role,
         name: &str,
+        pools: &[String],
         lifetime: Duration,
         output_directory: &Path,
     ) -> Result<ClusterDirectory> {
@@ -101,7 +111,7 @@ impl Provisioner {
             name,
         )?;
         create_private_directory(output_directory)?;
-        let credentials = self.issue_credentials(role, name, lifetime)?;
+        let credentials = self.issue_credentials(role, name, pools, lifetime)?;
         let issued =
             ClusterDirectory::create(output_directory, self.directory.description(), &credentials)?;
         // Nodes and controllers store the cluster map themselves.

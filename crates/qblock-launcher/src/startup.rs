@@ -8,9 +8,9 @@ use qblock_client::admin::{Admin, AdminError, NodeState, NodeSummary};
 use qblock_protocol::Role;
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::inspect::GetNodeReport;
-use qblock_rpc::Connection;
+use qblock_rpc::{Connection, shorten_socket_path};
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::process::EXIT_TIMEOUT;
@@ -69,7 +69,9 @@ impl LocalCluster {
     }
 
     fn list_client_processes(&self) -> Result<Vec<LocalProcess>> {
-        Ok([self.list_processes(Role::Gateway)?, self.list_processes(Role::Monitor)?].concat())
+        let lists =
+            [Role::Gateway, Role::Monitor, Role::Admin].map(|role| self.list_processes(role));
+        Ok(lists.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// Starts those of `processes` that are stopped, each at most once. Returns those that have
@@ -144,8 +146,16 @@ impl LocalCluster {
         }
     }
 
-    /// Succeeds if `process` starts an NBD handshake, accepts HTTP, or completes a TLS handshake.
+    /// Succeeds if `process` starts an NBD handshake, accepts HTTP, completes a TLS handshake, or
+    /// has no listener.
     async fn probe_process(&self, process: &LocalProcess) -> Result<()> {
+        if process.role() == Role::Admin {
+            if let Some(path) = process.read_socket_path()? {
+                let (_directory, path) = shorten_socket_path(&path)?;
+                UnixStream::connect(path).await?;
+            }
+            return Ok(());
+        }
         let address = process.read_address()?;
         if process.role() == Role::Gateway {
             TcpStream::connect(address).await?.read_u8().await?;

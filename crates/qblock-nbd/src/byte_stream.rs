@@ -21,6 +21,11 @@ pub enum ListenerKind {
 pub trait ByteStream: AsyncRead + AsyncWrite + Sized + Unpin + 'static {
     fn get_kind(&self) -> ListenerKind;
 
+    /// Returns the client's address, or `uid=N` on a Unix socket.
+    fn describe_peer(&self) -> Option<String> {
+        None
+    }
+
     /// Returns another handle for the calling thread. The connection stays open until both are dropped.
     fn duplicate_stream(&self) -> io::Result<Self>;
 

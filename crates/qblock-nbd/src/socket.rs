@@ -87,6 +87,13 @@ impl ByteStream for Socket {
         get_descriptor(self).try_clone_to_owned()
     }
 
+    fn describe_peer(&self) -> Option<String> {
+        Some(match self {
+            Self::Left(stream) => stream.peer_addr().ok()?.to_string(),
+            Self::Right(stream) => format!("uid={}", stream.peer_cred().ok()?.uid()),
+        })
+    }
+
     fn duplicate_stream(&self) -> io::Result<Self> {
         let descriptor = self.duplicate_descriptor()?;
         Ok(match self {

@@ -24,6 +24,8 @@ pub enum Role {
     Monitor,
     /// An enrollment token. Only the certificate authority serves it.
     Token,
+    /// Manages the volumes of the pools in its certificate. No node serves it.
+    Operator,
 }
 
 impl Role {

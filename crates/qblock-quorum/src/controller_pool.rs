@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::control::{ControllerInfo, ListControllers, ProbeControllerDisk};
+use qblock_protocol::message::relay::OpenRelay;
 use qblock_protocol::message::session::{LeaderReply, NotLeader};
 use qblock_protocol::{Method, Role};
 use qblock_rpc::{Connection, Refusal, RpcError};
@@ -183,7 +184,9 @@ impl Cluster {
     /// the leader stalls.
     fn start_controller_relay(&self, leader_address: &str, follower_address: &str) {
         let is_running = |relay: &ControllerRelay| relay.is_running(leader_address);
-        if self.config.is_relay && !self.controllers.borrow().relay.as_ref().is_some_and(is_running)
+        if self.config.is_relay
+            && self.may_call::<OpenRelay>()
+            && !self.controllers.borrow().relay.as_ref().is_some_and(is_running)
         {
             let relay = ControllerRelay::start(
                 self.network.clone(),

@@ -9,7 +9,10 @@ use futures::StreamExt;
 use futures::future::try_join;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::session::{FetchEntries, FetchState, PushSignedState, PushState};
-use qblock_protocol::{EntryId, GroupId, Revision, Role, SignedUpdate, StateUpdate, VolumeId};
+use qblock_protocol::{
+    EntryId, GroupId, Method, Revision, Role, SignedUpdate, StateUpdate, VolumeId,
+};
+use qblock_rpc::PeerIdentity;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -80,6 +83,15 @@ impl Cluster {
     /// Returns whether this process has a gateway's certificate.
     pub fn is_gateway(&self) -> bool {
         self.network.is_gateway()
+    }
+
+    pub fn get_own_identity(&self) -> Option<PeerIdentity> {
+        self.network.get_own_identity()
+    }
+
+    /// Returns `false` if every server would deny `M` to this process, and record that.
+    pub fn may_call<M: Method>(&self) -> bool {
+        self.get_own_identity().is_none_or(|identity| M::ROLES.contains(&identity.role))
     }
 
     /// Fetches the whole state after a random delay, if the proofs take too much memory. All

@@ -6,13 +6,14 @@ use std::time::{Duration, SystemTime};
 use qblock_protocol::{ClusterId, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SubjectPublicKeyInfo,
+    Issuer, KeyPair, KeyUsagePurpose, SanType, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::credentials::{
-    AUTHORITY_CERTIFICATE_FILE, format_server_name, parse_cluster_id, read_pem_file, write_pem_file,
+    AUTHORITY_CERTIFICATE_FILE, format_pool_uri, format_server_name, parse_cluster_id,
+    read_pem_file, write_pem_file,
 };
 use crate::{Credentials, CredentialsError};
 
@@ -68,8 +69,20 @@ impl CertificateAuthority {
         name: &str,
         expiry_time: SystemTime,
     ) -> Result<Credentials, CredentialsError> {
+        self.issue_credentials_with_pools(role, name, &[], expiry_time)
+    }
+
+    /// Like [`Self::issue_credentials`], for an operator.
+    pub fn issue_credentials_with_pools(
+        &self,
+        role: Role,
+        name: &str,
+        pools: &[String],
+        expiry_time: SystemTime,
+    ) -> Result<Credentials, CredentialsError> {
         let key = PrivateKey::generate()?;
-        let certificate_pem = self.sign_key(role, name, &key.to_public_pem(), expiry_time)?;
+        let certificate_pem =
+            self.sign_key(role, name, pools, &key.to_public_pem(), expiry_time)?;
         Ok(key.into_credentials(&self.certificate_pem, &certificate_pem))
     }
 
@@ -78,11 +91,15 @@ impl CertificateAuthority {
         &self,
         role: Role,
         name: &str,
+        pools: &[String],
         public_key_pem: &str,
         expiry_time: SystemTime,
     ) -> Result<String, CredentialsError> {
         let key = SubjectPublicKeyInfo::from_pem(public_key_pem)?;
         let mut parameters = CertificateParams::new([format_server_name(role)])?;
+        for pool in pools {
+            parameters.subject_alt_names.push(SanType::URI(format_pool_uri(pool).try_into()?));
+        }
         set_common_fields(&mut parameters, self.cluster_id, name, expiry_time);
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];

@@ -22,7 +22,7 @@ impl ServerConnection {
     /// On success, the controller at `address` serves all later requests of this connection.
     pub async fn start_relay(&self, network: &dyn Network, address: &str) -> Result<(), RpcError> {
         let link = network.connect(address, Role::Controller).await?;
-        let PeerIdentity { role, name, certificate_serial } = self.peer().clone();
+        let PeerIdentity { role, name, certificate_serial, .. } = self.peer().clone();
         link.send_segments(Frame {
             kind: FrameKind::Request,
             method_id: SetRelayedPeer::ID,
@@ -107,7 +107,7 @@ mod tests {
                 .route(async |connection, _: GetCallerName| connection.peer().name.clone())
                 .route(async |_, _: AppendEntries| ())
                 .route(async |connection, SetRelayedPeer { role, name, certificate_serial }| {
-                    connection.set_relayed_peer(PeerIdentity { role, name, certificate_serial });
+                    connection.set_relayed_peer(PeerIdentity::new(role, name, certificate_serial));
                 });
             let listener = memory.create_endpoint(Role::Controller, "leader").listen("leader");
             spawn_local(leader.serve(listener.unwrap()));

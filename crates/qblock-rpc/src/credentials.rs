@@ -6,10 +6,12 @@ use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use qblock_protocol::{ClusterId, Role};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tempfile::NamedTempFile;
+use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
 use x509_parser::x509::X509Name;
 
@@ -19,6 +21,7 @@ use crate::authority::MAX_CLOCK_SKEW;
 pub(crate) const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
 /// Holds both the certificate and its key, so that one rename replaces them together.
 const IDENTITY_FILE: &str = "identity.pem";
+const POOL_URI_PREFIX: &str = "urn:qblock:pool:";
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialsError {
@@ -46,12 +49,30 @@ pub struct CertificateInfo {
 }
 
 impl CertificateInfo {
-    /// The subject is `O=cluster_id, OU=role, CN=name`. Does not verify the signature.
-    pub(crate) fn from_der(der: &[u8]) -> Option<Self> {
+    pub fn from_pem(pem: &str) -> Result<Self, CredentialsError> {
+        Self::from_der(&CertificateDer::from_pem_slice(pem.as_bytes())?)
+            .ok_or(CredentialsError::MalformedCertificate)
+    }
+
+    /// The subject is `O=cluster_id, OU=role, CN=name`, and each pool is an alternative name. Does not
+    /// verify the signature.
+    pub fn from_der(der: &[u8]) -> Option<Self> {
         let (_, certificate) = parse_x509_certificate(der).ok()?;
         let subject = certificate.subject();
         let role_name = subject.iter_organizational_unit().next()?.as_str().ok()?;
+        let alternative_names = certificate.subject_alternative_name().ok()?;
+        let pools =
+            alternative_names.iter().flat_map(|it| &it.value.general_names).filter_map(|name| {
+                let GeneralName::URI(uri) = name else { return None };
+                Some(
+                    percent_decode_str(uri.strip_prefix(POOL_URI_PREFIX)?)
+                        .decode_utf8()
+                        .ok()?
+                        .into(),
+                )
+            });
         let identity = PeerIdentity {
+            pools: pools.collect(),
             role: Role::from_name(role_name)?,
             name: subject.iter_common_name().next()?.as_str().ok()?.into(),
             certificate_serial: u64::try_from(&certificate.serial).ok()?,
@@ -65,6 +86,10 @@ impl CertificateInfo {
 
 pub(crate) fn parse_cluster_id(subject: &X509Name<'_>) -> Option<ClusterId> {
     subject.iter_organization().next()?.as_str().ok()?.parse().ok().map(ClusterId::new)
+}
+
+pub(crate) fn format_pool_uri(pool_name: &str) -> String {
+    format!("{POOL_URI_PREFIX}{}", utf8_percent_encode(pool_name, NON_ALPHANUMERIC))
 }
 
 /// Returns the TLS server name of every process with `role`. It is never resolved.
@@ -107,8 +132,7 @@ impl Credentials {
     }
 
     pub fn parse_certificate(&self) -> Result<CertificateInfo, CredentialsError> {
-        CertificateInfo::from_der(&CertificateDer::from_pem_slice(self.identity_pem.as_bytes())?)
-            .ok_or(CredentialsError::MalformedCertificate)
+        CertificateInfo::from_pem(&self.identity_pem)
     }
 }
 

@@ -18,6 +18,7 @@ mod responder;
 mod router;
 mod segments;
 mod tcp;
+mod unix_socket;
 
 pub use authority::{CertificateAuthority, PrivateKey};
 pub use call::{Call, CallId};
@@ -33,3 +34,4 @@ pub use responder::{Responder, ServerConnection};
 pub use router::Router;
 pub use segments::Segments;
 pub use tcp::{Poller, TcpNetwork, bind_tcp_listener, list_failed_lookups};
+pub use unix_socket::{bind_unix_listener, shorten_socket_path};

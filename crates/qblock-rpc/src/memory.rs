@@ -26,7 +26,7 @@ struct Binding {
 impl MemoryNetwork {
     /// Returns the network as seen by a process with `role` and `name`.
     pub fn create_endpoint(&self, role: Role, name: &str) -> Rc<dyn Network> {
-        let identity = PeerIdentity { role, name: name.into(), certificate_serial: 0 };
+        let identity = PeerIdentity::new(role, name.into(), 0);
         Rc::new(Endpoint { network: self.clone(), identity })
     }
 }
@@ -82,7 +82,7 @@ impl Network for Endpoint {
 
     fn verify_signature(&self, message: &[u8], signature: &[u8]) -> Option<PeerIdentity> {
         let (role, name, signed_message): (_, _, &[u8]) = postcard::from_bytes(signature).ok()?;
-        (signed_message == message).then_some(PeerIdentity { role, name, certificate_serial: 0 })
+        (signed_message == message).then_some(PeerIdentity::new(role, name, 0))
     }
 }
 

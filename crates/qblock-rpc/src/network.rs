@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use futures::future::LocalBoxFuture;
+use qblock_protocol::message::control::Caller;
 use qblock_protocol::{ClusterVersion, Role};
 use tokio::time::Instant;
 
@@ -15,6 +16,19 @@ pub struct PeerIdentity {
     pub role: Role,
     pub name: String,
     pub certificate_serial: u64,
+    /// The pools of an operator.
+    pub pools: Vec<String>,
+}
+
+impl PeerIdentity {
+    /// Returns an identity without pools.
+    pub fn new(role: Role, name: String, certificate_serial: u64) -> Self {
+        Self { role, name, certificate_serial, pools: Vec::new() }
+    }
+
+    pub fn to_caller(&self) -> Caller {
+        Caller { role: self.role, name: self.name.clone(), pools: self.pools.clone(), origin: None }
+    }
 }
 
 /// One process's access to the network. It presents that process's identity to every peer.
@@ -32,6 +46,11 @@ pub trait Network {
     /// Returns whether this process has a gateway's certificate.
     fn is_gateway(&self) -> bool {
         false
+    }
+
+    /// Returns what this process's certificate says, if the network has certificates.
+    fn get_own_identity(&self) -> Option<PeerIdentity> {
+        None
     }
 
     /// Makes later connections refuse a peer that cannot serve `version`, unless a higher one is known.

@@ -1,10 +1,12 @@
 //! An accepted connection, and its requests between their arrival and their replies.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
+use qblock_audit::{Event, Outcome};
 use qblock_protocol::{Method, Role};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -45,6 +47,8 @@ struct ServerState {
     running_count: Cell<usize>,
     /// Calls of `report_progress` since one of them was answered, or the first one arrived.
     silent_count: Cell<u32>,
+    /// The methods whose denial is in the audit trail.
+    denied_method_ids: RefCell<BTreeSet<u16>>,
 }
 
 impl PartialEq for ServerConnection {
@@ -66,6 +70,7 @@ impl ServerConnection {
             receive_waker: RefCell::new(Waker::noop().clone()),
             running_count: Cell::new(0),
             silent_count: Cell::new(0),
+            denied_method_ids: RefCell::default(),
         }))
     }
 
@@ -237,7 +242,24 @@ impl UnfinishedRequest {
 
     pub fn send_refusal(self, refusal: &Refusal) {
         tracing::debug!(peer = ?self.connection.peer().name, %refusal, "refused a request");
+        self.record_denial(refusal);
         self.send_frame(FrameKind::Refusal, encode_body(refusal));
+    }
+
+    /// Records one denial for each connection and method, so that a retrying client cannot fill the log.
+    #[cold]
+    fn record_denial(&self, refusal: &Refusal) {
+        let method_name = match refusal {
+            Refusal::PermissionDenied { method, .. } => Some(method.as_str()),
+            Refusal::CertificateRevoked { .. } => None,
+            _ => return,
+        };
+        let method_id = method_name.map_or(0, |_| self.method_id);
+        if self.connection.0.denied_method_ids.borrow_mut().insert(method_id) {
+            let caller = self.connection.peer().to_caller();
+            let event = Event::new("method.call", method_name).with_caller(&caller);
+            event.record_error(Outcome::Denied, refusal);
+        }
     }
 
     fn send_frame(self, kind: FrameKind, body: Segments) {

@@ -8,6 +8,7 @@ use qblock_client::admin::Admin;
 use qblock_nbd::Address;
 use qblock_protocol::Role;
 use qblock_protocol::labels::is_same_host;
+use qblock_protocol::message::control::ListProcesses;
 use tokio::time::{sleep, timeout};
 
 use crate::process_report::REPORT_INTERVAL;
@@ -75,6 +76,9 @@ fn encode_text(text: &str) -> String {
 ///
 /// Only the latest reports count, so the result is `None` directly after an election.
 pub async fn find_server(admin: &Admin, gateway_name: Option<&str>) -> Option<ServerUri> {
+    if !admin.cluster().may_call::<ListProcesses>() {
+        return None;
+    }
     let host_name = read_host_name();
     (admin.fetch_processes().await.ok()?.into_iter())
         .filter(|process| process.role == Role::Gateway)

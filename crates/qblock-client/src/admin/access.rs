@@ -54,7 +54,7 @@ impl Admin {
         let command = AdminCommand::Volume { name: name.into(), command };
         let reply = self.run_request(command, None).await?;
         if is_forced {
-            match self.store_fence(reply.update).await {
+            match self.store_command_fence(reply.update, reply.volume_id).await {
                 Ok(node_names) if node_names.is_empty() => {}
                 Ok(node_names) => tracing::warn!(
                     ?node_names,

@@ -19,7 +19,7 @@ impl Admin {
         let deadline = Instant::now() + FENCE_TIMEOUT;
         let Some(revision) = iter_intent_revisions(update, volume_id).max() else { return Ok(()) };
         while Instant::now() < deadline {
-            let Ok(reply) = self.call_leader(request).await else { break };
+            let Ok(reply) = self.send_request(request).await else { break };
             self.cluster.merge_state(reply.update.clone());
             if iter_intent_revisions(&reply.update, volume_id).all(|later| later > revision) {
                 return Ok(());

@@ -8,6 +8,7 @@ use qblock_protocol::{
     ClusterState, FailureDomains, Liveness, NodeId, REPLICA_COUNT, STRIPE_BYTES,
 };
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::{NodeState, NodeSummary, Status};
 
@@ -20,7 +21,7 @@ const MIN_GROUPS_PER_NODE: f64 = 32.0;
 const MAX_LISTED_NAMES: usize = 5;
 
 /// In ascending order of severity.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     #[default]

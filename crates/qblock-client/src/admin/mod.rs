@@ -2,10 +2,12 @@
 
 mod access;
 mod availability;
+mod caller;
 mod capacity;
 mod confirmation;
 mod copies;
 mod coverage;
+mod delegation;
 mod deletion;
 mod flatten;
 mod forecast;
@@ -14,6 +16,7 @@ mod health;
 mod locate;
 mod losses;
 mod mirrors;
+mod provider;
 mod push;
 mod rebuild;
 mod schedules;
@@ -31,10 +34,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
-    AdminCommand, AdminReply, Administer, ControlError, ControlReply, FetchLatestState, ListPools,
-    ListProcesses, NodeCommand, OpenTarget, PoolStatus, ProcessStatus, ProtectionCommand,
-    VolumeCommand,
+    AdminCommand, AdminReply, Administer, Caller, CommandOptions, ControlError, ControlReply,
+    DelegateFence, FetchLatestState, ListPools, ListProcesses, NodeCommand, OpenTarget, PoolStatus,
+    ProcessStatus, ProtectionCommand, TargetIdentity, VolumeCommand,
 };
+use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
     BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, StateUpdate, VolumeEntry, VolumeId,
 };
@@ -44,12 +48,14 @@ use qblock_rpc::{Connection, Refusal, RpcError};
 pub use self::access::{GatewayState, GatewaySummary};
 pub use self::availability::Availability;
 pub use self::capacity::Capacity;
+pub use self::delegation::add_delegation_routes;
 pub use self::forecast::Forecast;
 pub use self::fsck::{BlockCounts, CopyChecker, FsckReport, GroupCheck};
 pub use self::health::Health;
 pub use self::locate::{BlockLocation, CopyLocation};
 pub use self::losses::{DoubtfulRange, LossReport};
 pub use self::mirrors::{MirrorStatus, ReplicaStatus, summarize_mirrors, summarize_replicas};
+pub use self::provider::AdminProvider;
 pub use self::rebuild::{AffectedVolume, LostGroup, RebuildError, RebuildOptions, RebuildReport};
 pub use self::schedules::ScheduleStatus;
 use self::snapshot_usage::RetainedBytesCache;
@@ -58,7 +64,6 @@ use self::trash::TrashUsageCache;
 pub use self::trash::{PoolSummary, TrashedVolume, list_trashed_volumes};
 pub use self::usage::{UsageReport, UsageSummary};
 use crate::VolumeError;
-use crate::announcement::{close_lost_announcements, list_announced_clients};
 
 /// Time after which a query stops waiting for the controllers and asks the nodes.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -148,17 +153,26 @@ pub enum AdminError {
     ZerosNeedOneWriter { name: String },
 }
 
-/// Administers a cluster. It needs a certificate with the admin role and a tokio `LocalSet`.
+/// Administers a cluster. It needs a certificate with the admin or operator role, and a tokio `LocalSet`.
 #[derive(Clone)]
 pub struct Admin {
     cluster: Rc<Cluster>,
     retained_bytes: Rc<RefCell<RetainedBytesCache>>,
     trash_usage: Rc<RefCell<TrashUsageCache>>,
+    own_caller: Option<Caller>,
+    options: CommandOptions,
 }
 
 impl Admin {
     pub fn new(cluster: Rc<Cluster>) -> Self {
-        Self { cluster, retained_bytes: Rc::default(), trash_usage: Rc::default() }
+        let own_caller = cluster.get_own_identity().map(|identity| identity.to_caller());
+        Self {
+            own_caller,
+            options: CommandOptions::default(),
+            cluster,
+            retained_bytes: Rc::default(),
+            trash_usage: Rc::default(),
+        }
     }
 
     pub fn cluster(&self) -> &Rc<Cluster> {
@@ -191,7 +205,7 @@ impl Admin {
         let mut request = Administer { pool, ..Administer::new(0, command) };
         loop {
             request.request_id = self.cluster.generate_random();
-            let reply = match self.call_leader(&request).await {
+            let reply = match self.send_request(&request).await {
                 Err(AdminError::ControllersUnavailable { reason }) => {
                     return Err(AdminError::OutcomeUnknown { reason });
                 }
@@ -214,7 +228,7 @@ impl Admin {
                 .map(|volume| access::list_locked_names(volume))
                 .unwrap_or_default();
             request.stored_fence = fence;
-            let node_names = self.store_fence(update.clone()).await?;
+            let node_names = self.store_command_fence(update.clone(), volume_id).await?;
             if !node_names.is_empty() {
                 return Err(AdminError::FenceFailed {
                     node_names,
@@ -229,6 +243,18 @@ impl Admin {
                 }
                 return Ok(reply);
             }
+        }
+    }
+
+    /// Like [`Self::store_fence`], for the result of a command on `volume_id`.
+    async fn store_command_fence(
+        &self,
+        update: StateUpdate,
+        volume_id: Option<VolumeId>,
+    ) -> Result<Vec<String>, AdminError> {
+        match self.is_operator() {
+            true => self.call_delegate(&DelegateFence { volume_id }).await,
+            false => self.store_fence(update).await,
         }
     }
 
@@ -252,11 +278,19 @@ impl Admin {
         };
         let request = FetchLatestState { known_revision: self.cluster.state().revision() };
         self.cluster.merge_signed_state(self.call_leader(&request).await?);
-        let volume_id = self.cluster.state().find_volume(name).map(|volume| volume.volume_id);
+        // The leader refuses a command for any other volume.
+        let is_target = |volume: &&Arc<VolumeEntry>| {
+            self.can_access_volume(volume)
+                && self
+                    .options
+                    .expected_target
+                    .is_none_or(|it| it == TargetIdentity::new(volume, None))
+        };
+        let volume_id =
+            self.cluster.state().find_volume(name).filter(is_target).map(|it| it.volume_id);
         let Some(volume_id) = volume_id else { return Ok(()) };
         if *command == VolumeCommand::Unlock {
-            close_lost_announcements(&self.cluster, volume_id).await;
-            return Ok(());
+            return self.check_node_announcements(volume_id, None).await.map(drop);
         }
         self.check_no_announcement(volume_id, target).await
     }
@@ -267,7 +301,7 @@ impl Admin {
         target: OpenTarget,
     ) -> Result<(), AdminError> {
         let client_names =
-            Vec::from_iter(list_announced_clients(&self.cluster, volume_id, target).await);
+            Vec::from_iter(self.check_node_announcements(volume_id, Some(target)).await?);
         if client_names.is_empty() {
             return Ok(());
         }
@@ -331,6 +365,10 @@ impl Admin {
 
     async fn fetch_leader_state(&self) -> Result<(), AdminError> {
         self.merge_leader_state().await?;
+        self.check_cluster_map()
+    }
+
+    fn check_cluster_map(&self) -> Result<(), AdminError> {
         // Controllers that have lost their disks cannot be told from those of a new cluster.
         if self.cluster.state().group_count() == 0 {
             let reason = "the controllers have no cluster map; `qblock status` shows why".into();
@@ -340,12 +378,14 @@ impl Admin {
     }
 
     pub async fn fetch_volume(&self, name: &str) -> Result<Arc<VolumeEntry>, AdminError> {
-        let volume = self.fetch_state().await?.find_volume(name).cloned();
-        volume.ok_or_else(|| ControlError::VolumeNotFound { name: name.into() }.into())
+        self.fetch_state().await?;
+        self.find_cached_volume(name).await
     }
 
     pub async fn fetch_pools(&self) -> Result<Vec<PoolStatus>, AdminError> {
-        self.query_leader(&ListPools).await
+        let mut pools = self.query_leader(&ListPools).await?;
+        pools.retain(|pool| self.can_access_pool(Some(&pool.name)));
+        Ok(pools)
     }
 
     /// Lists the running and recently stopped processes. A new leader learns them within seconds.
@@ -372,7 +412,8 @@ impl Admin {
 
     /// Returns whether a follower or a node supplied a state with placed groups.
     async fn fetch_state_without_leader(&self) -> bool {
-        self.cluster.refresh_state_from_all().await.is_ok()
+        self.cluster.may_call::<FetchState>()
+            && self.cluster.refresh_state_from_all().await.is_ok()
             && self.cluster.state().group_count() > 0
     }
 

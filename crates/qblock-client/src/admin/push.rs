@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::select;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
+use qblock_protocol::message::control::{AdminCommand, DelegatePush, VolumeCommand};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
@@ -41,7 +41,11 @@ impl Admin {
         let is_required = must_survive_rebuild(command);
         let push_timeout = if is_required { FENCE_TIMEOUT } else { PUSH_TIMEOUT };
         let is_removal = !command.get_removed_node_names().is_empty();
-        if !self.store_change(update, is_removal, push_timeout).await {
+        let is_stored = match self.is_operator() {
+            true => self.call_delegate(&DelegatePush { volume_id }).await.unwrap_or(false),
+            false => self.store_change(update, is_removal, push_timeout).await,
+        };
+        if !is_stored {
             let error = AdminError::ChangeNotStored { volume_id };
             if is_required {
                 return Err(error);
@@ -76,7 +80,7 @@ impl Admin {
     ///
     /// If a removal leaves no group with two members, any remaining node suffices, because a rebuild then
     /// reads all of them (R22).
-    async fn store_change(
+    pub(super) async fn store_change(
         &self,
         update: StateUpdate,
         is_removal: bool,

@@ -1,17 +1,18 @@
 //! Creating and deleting snapshot schedules, and how far each has been followed.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use qblock_protocol::message::control::{AdminCommand, ControlError, PoolCommand};
 use qblock_protocol::{ClusterState, Schedule};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::{Admin, AdminError, Health, Status};
 
 /// A pool's schedules pause at this part of its quota.
 const MAX_QUOTA_PERCENT: u128 = 90;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ScheduleStatus {
     pub name: String,
     pub pool: String,
@@ -47,13 +48,23 @@ impl Admin {
     pub async fn delete_schedule(&self, name: &str) -> Result<(), AdminError> {
         let pool_name = (self.fetch_state().await?.pools().iter())
             .find_map(|(pool_name, it)| it.schedules.contains_key(name).then(|| pool_name.clone()))
+            .filter(|pool_name| self.can_access_pool(Some(pool_name)))
             .ok_or_else(|| ControlError::ScheduleNotFound { name: name.into() })?;
         let command = PoolCommand::DeleteSchedule { schedule_name: name.into() };
         self.run_command(AdminCommand::Pool { name: pool_name, command }).await.map(drop)
     }
 
     pub async fn list_schedules(&self) -> Result<Vec<ScheduleStatus>, AdminError> {
-        Ok(self.fetch_status().await?.protection.schedules)
+        if self.find_operator().is_none() {
+            return Ok(self.fetch_status().await?.protection.schedules);
+        }
+        // An operator may not read the cluster's space, so only its pool's can explain a pause.
+        let mut status = Status::default();
+        status.pools = self.fetch_pools().await?;
+        let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let mut schedules = summarize_schedules(&status, &*self.fetch_state().await?, unix_seconds);
+        schedules.retain(|schedule| self.can_access_pool(Some(&schedule.pool)));
+        Ok(schedules)
     }
 }
 

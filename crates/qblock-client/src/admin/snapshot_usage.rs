@@ -30,6 +30,9 @@ impl Admin {
         &self,
         volumes: &[Arc<VolumeEntry>],
     ) -> Option<Vec<SnapshotUsage>> {
+        if self.is_operator() {
+            return None;
+        }
         self.scan_nodes(volumes).await.map(|(usages, _)| usages)
     }
 

@@ -11,6 +11,7 @@ use qblock_protocol::message::inspect::GetVolumeUsage;
 use qblock_protocol::{ClusterState, Liveness, VolumeId, compute_device_bytes};
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
+use utoipa::ToSchema;
 
 use super::{Admin, AdminError};
 
@@ -18,12 +19,13 @@ const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Nothing writes to the trash, so a monitor need not ask every node for each sample.
 const USAGE_LIFETIME: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct TrashedVolume {
     /// The name before the deletion. Several volumes in the trash can have had it.
     pub name: String,
     /// `NAME/trash-ID`, which is unique.
     pub trash_name: String,
+    #[schema(value_type = u32)]
     pub volume_id: VolumeId,
     pub pool: Option<String>,
     pub size_bytes: u64,
@@ -126,6 +128,7 @@ impl Admin {
     /// Finds the one volume in the trash whose `name` or `trash_name` is `name`.
     pub async fn find_trashed_volume(&self, name: &str) -> Result<TrashedVolume, AdminError> {
         let mut volumes = list_trashed_volumes(&*self.fetch_state().await?);
+        volumes.retain(|volume| self.can_access_pool(volume.pool.as_deref()));
         volumes.retain(|volume| volume.name == name || volume.trash_name == name);
         if volumes.len() > 1 {
             let names = Vec::from_iter(volumes.iter().map(|volume| &volume.trash_name));
@@ -140,7 +143,9 @@ impl Admin {
 
     pub async fn list_trash(&self) -> Result<Vec<TrashedVolume>, AdminError> {
         self.fetch_state().await?;
-        Ok(self.measure_trash().await)
+        let mut volumes = self.measure_trash().await;
+        volumes.retain(|volume| self.can_access_pool(volume.pool.as_deref()));
+        Ok(volumes)
     }
 
     /// Lists the trash of the cached state, and asks the nodes for its size.
@@ -151,7 +156,7 @@ impl Admin {
             !cache.used_bytes.contains_key(&volume.volume_id)
                 || cache.expiry_time.is_none_or(|time| time <= Instant::now())
         };
-        if volumes.iter().any(is_outdated) {
+        if volumes.iter().any(is_outdated) && !self.is_operator() {
             let used_bytes = self.fetch_used_bytes(&volumes).await;
             let expiry_time = Some(Instant::now() + USAGE_LIFETIME);
             self.trash_usage.replace(TrashUsageCache { used_bytes, expiry_time });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join, join3};
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::control::VolumeTraffic;
+use qblock_protocol::message::control::{ClientAction, VolumeTraffic};
 use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeUsage};
 use qblock_protocol::message::traffic::{
     ListRepairedBytes, ListRequestRates, RequestRateList, iter_serving_gateway_names,
@@ -39,6 +39,9 @@ pub struct UsageReport {
 #[derive(Clone, Debug, Serialize)]
 pub struct UsageSummary {
     pub name: String,
+    pub pool: Option<String>,
+    /// The gateways that have an attachment of the volume, or an active claim on it.
+    pub gateways: Vec<String>,
     pub size_bytes: u64,
     /// The volume's own blocks that its current content uses.
     pub exclusive_bytes: u64,
@@ -96,6 +99,7 @@ impl Admin {
         interval: Duration,
         rate_window: Duration,
     ) -> Result<UsageReport, AdminError> {
+        self.check_action(ClientAction::InspectCluster).await?;
         let selected_volume = match volume_name {
             Some(name) => Some(self.fetch_volume(name).await?),
             None => self.fetch_state().await.map(|_| None)?,
@@ -292,6 +296,8 @@ fn summarize_usage(
         sum_layers(volume, &|layer_id| layer_id < volume.head_layer_id).min(retained_bytes);
     UsageSummary {
         name: volume.name.clone(),
+        pool: volume.pool.clone(),
+        gateways: Vec::from_iter(BTreeSet::from_iter(iter_serving_gateway_names(volume).cloned())),
         size_bytes: compute_device_bytes(volume.size_bytes),
         exclusive_bytes: sum_layers(volume, &|_| true) - snapshot_bytes,
         snapshot_bytes,

@@ -47,10 +47,21 @@ impl StateMachine {
     }
 
     pub(super) fn apply_admin_request(&mut self, request: AdminRequest) -> CommandResult {
-        let AdminRequest { request, unix_seconds, survey } = request;
+        let AdminRequest { request, options, unix_seconds, survey } = request;
         let Administer { request_id, command, pool, stored_fence } = request;
-        let context = CommandContext { request_id, pool, stored_fence, unix_seconds, survey };
-        self.run_once(request_id, |machine| machine.apply_admin_command(command, context))
+        let omits_parent_pool = options.omits_parent_pool;
+        let context = CommandContext {
+            request_id,
+            pool,
+            omits_parent_pool,
+            stored_fence,
+            unix_seconds,
+            survey,
+        };
+        self.run_once(request_id, |machine| {
+            machine.check_target(&command, &options)?;
+            machine.apply_admin_command(command, context)
+        })
     }
 
     pub(super) fn apply_admin_command(

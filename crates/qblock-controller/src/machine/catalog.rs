@@ -15,7 +15,9 @@ use super::deletion::check_not_deleting;
 use super::receive::check_not_receiving;
 use super::snapshot::get_snapshot;
 use super::{CommandResult, Output, StateMachine, Survey};
-use crate::validation::{ensure_argument, ensure_value, validate_name, validate_volume_size};
+use crate::validation::{
+    ensure_argument, ensure_condition, ensure_value, validate_name, validate_volume_size,
+};
 
 /// A read of an unwritten block costs one quorum read per ancestor.
 const MAX_CLONE_DEPTH: usize = 64;
@@ -26,6 +28,7 @@ const MAX_LISTED_CLONES: usize = 20;
 pub(super) struct CommandContext {
     pub request_id: u64,
     pub pool: Option<String>,
+    pub omits_parent_pool: bool,
     pub stored_fence: Option<(VolumeId, AttachEpoch)>,
     pub unix_seconds: u64,
     pub survey: Survey,
@@ -91,6 +94,7 @@ impl StateMachine {
         }
         if let VolumeCommand::Attach { .. }
         | VolumeCommand::Transfer { .. }
+        | VolumeCommand::RequestTransfer { .. }
         | VolumeCommand::Revert { .. }
         | VolumeCommand::Resize { .. } = command
         {
@@ -101,7 +105,8 @@ impl StateMachine {
                 return self.delete_or_trash_volume(volume, is_forced, context.unix_seconds);
             }
             VolumeCommand::Clone { snapshot_name, clone_name: name, is_multi_attach } => {
-                let pool = context.pool.clone();
+                let parent_pool = volume.pool.clone().filter(|_| !context.omits_parent_pool);
+                let pool = context.pool.clone().or(parent_pool);
                 let clone = VolumeEntry { name, is_multi_attach, pool, ..VolumeEntry::default() };
                 return self.clone_snapshot(&volume, &snapshot_name, clone, &context);
             }
@@ -118,6 +123,17 @@ impl StateMachine {
             }
             VolumeCommand::Transfer { gateway_name, source_name } => {
                 return self.transfer_volume(volume, source_name, gateway_name, &context.survey);
+            }
+            VolumeCommand::RequestTransfer { gateway_name, attachment_id } => {
+                return self.request_transfer(volume, gateway_name, attachment_id, &context.survey);
+            }
+            VolumeCommand::DeclineTransfer { gateway_name, attachment_id } => {
+                return self.decline_transfer(
+                    volume,
+                    &gateway_name,
+                    attachment_id,
+                    &context.survey,
+                );
             }
             VolumeCommand::Unlock => return self.unlock_name(volume.name, &context.survey),
             VolumeCommand::CreateSnapshot { snapshot_name } => {
@@ -239,7 +255,8 @@ impl StateMachine {
     }
 
     pub(super) fn check_catalog_limit(&self) -> Result<(), ControlError> {
-        ensure_argument!(
+        ensure_condition!(
+            CatalogFull,
             self.state.catalog_bytes() < MAX_CATALOG_BYTES,
             "the catalog has reached its limit of {MAX_CATALOG_BYTES} bytes; delete volumes or snapshots"
         );

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
-    AddBlockLoss, Administer, AttachWriter, ChangeRefusal, ChangeRequest, ControlError,
-    DecidedChange, Detach, Hold, HolderAction, NodeDescription, ReportClaims,
+    AddBlockLoss, Administer, AttachWriter, ChangeRefusal, ChangeRequest, CommandOptions,
+    ControlError, DecidedChange, Detach, Hold, HolderAction, NodeDescription, ReportClaims,
 };
 use qblock_protocol::message::position::{RecordPosition, WitnessIds};
 use qblock_protocol::message::session::Witness;
@@ -153,6 +153,8 @@ pub(crate) struct NodeRegistration {
 #[derive(Clone, Debug)]
 pub(crate) struct AdminRequest {
     pub request: Administer,
+    /// `caller` is the one whose rights apply.
+    pub options: Box<CommandOptions>,
     pub unix_seconds: u64,
     pub survey: Survey,
 }

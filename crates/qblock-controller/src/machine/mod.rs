@@ -3,6 +3,7 @@
 mod access;
 mod admin;
 mod attachment;
+mod authorization;
 mod authors;
 mod catalog;
 mod command;
@@ -43,6 +44,7 @@ use self::access::ReportSequences;
 pub(crate) use self::access::{
     AccessChange, ClientStatus, Survey, check_closed, list_overlapping_claim_ids,
 };
+pub(crate) use self::authorization::authorize_request;
 pub(crate) use self::command::{AdminRequest, Command, CommandResult, NodeRegistration, Output};
 #[cfg(feature = "raft")]
 pub(crate) use self::effect::Effect;

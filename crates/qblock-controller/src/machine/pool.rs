@@ -30,7 +30,9 @@ impl StateMachine {
         match command {
             PoolCommand::Create { quota_bytes } => {
                 validate_name("pool name", &name)?;
-                ensure_argument!(!pools.contains_key(&name), "pool {name:?} already exists");
+                if pools.contains_key(&name) {
+                    return Err(ControlError::PoolExists { name });
+                }
                 ensure_argument!(
                     pools.len() < MAX_POOL_COUNT,
                     "the cluster has reached the limit of {MAX_POOL_COUNT} pools"
@@ -47,11 +49,7 @@ impl StateMachine {
                 self.get_pool(&name)?;
                 let mut volumes = self.cluster().iter_volumes();
                 if let Some(volume) = volumes.find(|volume| volume.pool.as_ref() == Some(&name)) {
-                    return Err(ControlError::InvalidArgument(format!(
-                        "pool {name:?} still has volume {:?}; delete its volumes, or move them \
-                         with `qblock volume set`",
-                        volume.name
-                    )));
+                    return Err(ControlError::PoolInUse { name, volume_name: volume.name.clone() });
                 }
                 pools.remove(&name);
             }

@@ -98,7 +98,12 @@ fn generate_command(machine: &StateMachine, rng: &mut SmallRng) -> Command {
             let stored_fence = state.find_volume(&name).map(|it| (it.volume_id, AttachEpoch::MAX));
             let command = generate_admin_command(rng);
             let request = Administer { stored_fence, ..Administer::new(request_id, command) };
-            let request = AdminRequest { request, unix_seconds: 1000, survey: Survey::default() };
+            let request = AdminRequest {
+                request,
+                options: Default::default(),
+                unix_seconds: 1000,
+                survey: Survey::default(),
+            };
             Command::AdministerAs { author_name: "admin".into(), request }
         }
     }
@@ -217,7 +222,12 @@ fn create_large_catalog(volume_count: u32) -> StateMachine {
 fn create_volume_command(request_id: u64, command: VolumeCommand) -> Command {
     let command = AdminCommand::Volume { name: "workstation-00001".into(), command };
     let request = Administer::new(request_id, command);
-    let request = AdminRequest { request, unix_seconds: 1_800_000_000, survey: Survey::default() };
+    let request = AdminRequest {
+        request,
+        options: Default::default(),
+        unix_seconds: 1_800_000_000,
+        survey: Survey::default(),
+    };
     Command::AdministerAs { author_name: "admin".into(), request }
 }
 

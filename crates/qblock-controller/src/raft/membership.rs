@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::ChangeMembers;
+use qblock_audit::Outcome;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, ControllerInfo, RemoveController,
 };
@@ -113,7 +114,11 @@ impl Membership {
                 let reply =
                     for_removal.run_change(for_removal.remove_controller(request.raft_id)).await;
                 if let Ok(Ok(())) = reply {
-                    crate::service::log_change(connection.peer(), format_args!("{request:?}"));
+                    let event =
+                        crate::service::create_peer_event("controller.remove", connection.peer());
+                    event
+                        .with_parameter("raft_id", request.raft_id.to_string())
+                        .record(Outcome::Ok);
                 }
                 reply
             })

@@ -89,7 +89,8 @@ impl MemoryRaft {
             node_addresses: config.node_addresses.clone(),
         };
         let environment = MemoryEnvironment { shared: self.0.clone(), index };
-        let result = run_in_environment(network, listener, &config, &environment).await;
+        let result =
+            run_in_environment(network, listener, &config, &environment, &|router| router).await;
         panic!("controller {:?} has stopped: result={result:?}", config.name);
     }
 

@@ -39,7 +39,7 @@ use std::time::Duration;
 use openraft::errors::Fatal;
 use openraft::{Config, SnapshotPolicy};
 use qblock_protocol::HistoryId;
-use qblock_rpc::{Link, Listener, Network, Router};
+use qblock_rpc::{Link, Listener, Network, Router, ServerConnection};
 use serde::{Deserialize, Serialize};
 use tokio::select;
 
@@ -110,13 +110,17 @@ pub enum ControllerError {
     Raft(#[source] Box<dyn std::error::Error + Send + Sync>),
 }
 
+/// Adds the routes that a controller serves for another crate.
+type AddRoutes<'a> = &'a dyn Fn(Router<ServerConnection>) -> Router<ServerConnection>;
+
 /// Runs a controller until its storage fails. Must be called inside a tokio `LocalSet`.
 pub async fn run_controller(
     network: Rc<dyn Network>,
     listener: Box<dyn Listener>,
     config: ControllerConfig,
+    add_routes: AddRoutes<'_>,
 ) -> Result<(), ControllerError> {
-    run_in_environment(network, listener, &config, &config).await
+    run_in_environment(network, listener, &config, &config, add_routes).await
 }
 
 async fn run_in_environment(
@@ -124,6 +128,7 @@ async fn run_in_environment(
     listener: Box<dyn Listener>,
     config: &ControllerConfig,
     environment: &dyn Environment,
+    add_routes: AddRoutes<'_>,
 ) -> Result<(), ControllerError> {
     if !(1..=MAX_GROUP_COUNT).contains(&config.group_count) {
         return Err(ControllerError::InvalidGroupCount(config.group_count));
@@ -138,8 +143,15 @@ async fn run_in_environment(
         let error = match environment.open_state_store() {
             Ok(state_store) => {
                 is_discarded = false;
-                run_until_rollback(&network, listener.clone(), config, environment, state_store)
-                    .await?
+                run_until_rollback(
+                    &network,
+                    listener.clone(),
+                    config,
+                    environment,
+                    add_routes,
+                    state_store,
+                )
+                .await?
             }
             Err(error) => error,
         };
@@ -174,6 +186,7 @@ async fn run_until_rollback(
     listener: SharedListener,
     config: &ControllerConfig,
     environment: &dyn Environment,
+    add_routes: AddRoutes<'_>,
     state_store: StateStore,
 ) -> Result<DatabaseError, ControllerError> {
     let storage = state_store.storage().clone();
@@ -194,8 +207,11 @@ async fn run_until_rollback(
         proposer: Default::default(),
     });
     let membership = Membership::new(config.clone(), log.clone(), peers.clone());
-    let router =
-        membership.add_routes(add_raft_routes(Router::new(|connection| connection), &raft, &peers));
+    let router = membership.add_routes(add_raft_routes(
+        add_routes(Router::new(|connection| connection)),
+        &raft,
+        &peers,
+    ));
     let service_config = environment.create_service_config(&log).map_err(|source| {
         ControllerError::Storage { data_directory: config.data_directory.clone(), source }
     })?;

@@ -8,7 +8,7 @@ use qblock_protocol::message::control::{
     VolumeCommand,
 };
 use qblock_protocol::{Claim, Role, SignedUpdate, VolumeEntry, guard};
-use qblock_rpc::{PeerIdentity, ServerConnection};
+use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
 use super::HandlerResult;
@@ -58,35 +58,10 @@ impl Leader {
         (!claim_ids.is_empty()).then_some(Command::EndLeasedClaims(claim_ids))
     }
 
-    /// Permits a gateway to attach a volume to itself, and to transfer it from itself. Makes it the
-    /// source of a transfer that names none.
-    pub fn authorize_gateway(
-        gateway_name: &String,
-        command: &mut AdminCommand,
-    ) -> Result<(), ControlError> {
-        let subject_name = match command {
-            AdminCommand::Volume {
-                command: VolumeCommand::Attach { gateway_name, .. }, ..
-            } => Some(gateway_name),
-            AdminCommand::Volume {
-                command: VolumeCommand::Transfer { source_name, .. }, ..
-            } => Some(source_name.get_or_insert_with(|| gateway_name.clone())),
-            _ => None,
-        };
-        let subject = match subject_name {
-            Some(name) if name == gateway_name => return Ok(()),
-            Some(name) => format!("gateway {name:?}"),
-            None => {
-                "an administrator; pass a directory with an admin certificate as --cluster".into()
-            }
-        };
-        Err(ControlError::PermissionDenied { certificate_name: gateway_name.into(), subject })
-    }
-
     /// Makes the claims current on which `request` depends, and finds those that have a connection.
     pub async fn survey_clients(
         &self,
-        peer: &PeerIdentity,
+        role: Role,
         request: &Administer,
         deadline: Instant,
     ) -> HandlerResult<Survey> {
@@ -107,14 +82,17 @@ impl Leader {
         };
         let is_open = |claim: &Claim| claim.is_head() && claim.state.is_active();
         let target = match command {
-            VolumeCommand::Attach { gateway_name, is_forced: true } if peer.role != Role::Admin => {
+            VolumeCommand::Attach { gateway_name, is_forced: true } if role == Role::Gateway => {
                 self.check_others_silent(&volume, gateway_name, deadline).await?;
                 return Ok(Survey::default());
             }
             VolumeCommand::Attach { is_forced: false, .. } if volume.attachments.is_empty() => {
                 return self.survey_claims(&volume, is_open, deadline).await;
             }
-            VolumeCommand::Detach { is_forced: false, .. } | VolumeCommand::Transfer { .. } => {
+            VolumeCommand::Detach { is_forced: false, .. }
+            | VolumeCommand::Transfer { .. }
+            | VolumeCommand::RequestTransfer { .. }
+            | VolumeCommand::DeclineTransfer { .. } => {
                 let has_no_id = volume.attachments.is_empty();
                 let mut survey =
                     self.survey_claims(&volume, |it| has_no_id && is_open(it), deadline).await?;

@@ -1,22 +1,24 @@
 //! Handlers for operator commands.
 
-use std::fmt;
 use std::time::Duration;
 
+use qblock_audit::Outcome;
 use qblock_protocol::message::control::{
-    AdminCommand, AdminReply, Administer, BeginRebuild, ControlError, HolderAction,
-    MAX_CONTROL_WAIT, NodeCommand, PrepareRebuild, ProtectionCommand, ReceivedVolume, RestoreState,
-    VolumeCommand,
+    AdminCommand, AdminReply, Administer, AdministerWithOptions, BeginRebuild, Caller,
+    CommandOptions, ControlError, HolderAction, MAX_CONTROL_WAIT, NodeCommand, PrepareRebuild,
+    ProtectionCommand, ReceivedVolume, RestoreState, VolumeCommand,
 };
 use qblock_protocol::{GroupId, Liveness, MAX_STATE_BYTES, NodeEntry, NodeMode, Revision, Role};
-use qblock_rpc::{PeerIdentity, ServerConnection};
+use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
+use super::audit::{create_peer_event, describe_request};
 use super::leader::Leader;
+use super::operator::restrict_update;
 use super::session::HolderWait;
 use super::{HandlerError, HandlerResult, wait_for_majority};
-use crate::machine::{AdminRequest, Command, Output};
-use crate::validation::ensure_argument;
+use crate::machine::{AdminRequest, Command, Output, authorize_request};
+use crate::validation::{ensure_argument, ensure_condition};
 
 /// Time for a node to receive the state, allocate more space for it and report its new limit.
 const STATE_ALLOCATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,30 +26,28 @@ const STATE_ALLOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A reply has the gateway table for this many revisions after its change, so that the caller pushes it.
 const RECENT_REVISION_COUNT: u64 = 16;
 
-/// Logs a change that `peer` has made. A repeated request is logged again.
-pub(crate) fn log_change(peer: &PeerIdentity, change: fmt::Arguments) {
-    tracing::info!(role = ?peer.role, certificate_name = ?peer.name, "administrative change: {change}");
-}
-
 impl Leader {
     pub async fn handle_administer(
         &self,
         connection: &ServerConnection,
-        mut request: Administer,
+        request: Administer,
     ) -> HandlerResult<AdminReply> {
-        let deadline = Instant::now() + MAX_CONTROL_WAIT;
-        if let AdminCommand::RemoveNodes { .. }
-        | AdminCommand::Node { command: NodeCommand::Remove { is_forced: true }, .. } =
-            request.command
-            && connection.peer().role == Role::Admin
-        {
-            self.confirm_without_nodes(request.command.get_removed_node_names())?;
-        }
-        self.wait_before_command(request.request_id).await?;
+        let request = AdministerWithOptions { request, options: CommandOptions::default() };
+        self.handle_administer_with_options(connection, request).await
+    }
+
+    pub async fn handle_administer_with_options(
+        &self,
+        connection: &ServerConnection,
+        AdministerWithOptions { mut request, mut options }: AdministerWithOptions,
+    ) -> HandlerResult<AdminReply> {
         let peer = connection.peer();
-        if peer.role != Role::Admin {
-            Self::authorize_gateway(&peer.name, &mut request.command)?;
-        }
+        let (caller, permission) = match self.identify_caller(peer, options.caller.take()) {
+            Ok(caller) => (caller.clone(), authorize_request(&caller, &mut request, &options)),
+            Err(error) => (peer.to_caller(), Err(error)),
+        };
+        let event = describe_request(&self.borrow_machine(), &request).with_caller(&caller);
+        permission.inspect_err(|error| event.record_result::<()>(Err(error)))?;
         // The session's first poll can arrive later, and its receive must not be rolled back before that.
         if let AdminCommand::CreateReceivedVolume(ReceivedVolume { owner, .. })
         | AdminCommand::Protection {
@@ -57,37 +57,73 @@ impl Leader {
         {
             self.authenticate_holder(connection, owner)?;
         }
-        let Administer { request_id, command, pool, .. } = request.clone();
-        let recorded_result = || self.borrow_machine().get_result(request_id);
-        let output = match self.run_admin_request(peer, request, deadline).await {
-            Err(HandlerError::Refused(error)) => match recorded_result() {
-                Some(result) => result?,
-                None => self.commit(Command::RefuseRequest { request_id, error }).await?,
-            },
-            result => result?,
+        let Administer { request_id, command, .. } = request.clone();
+        let result = self.run_authorized_request(&caller, request, options).await;
+        let record_once = |record: &dyn Fn()| {
+            self.recorded_requests.borrow_mut().insert_request(request_id).then(record)
         };
+        let output = match result {
+            Ok(output) => output,
+            Err(HandlerError::Refused(error)) => {
+                record_once(&|| event.record_result::<()>(Err(&error)));
+                return Err(self.restrict_error(&caller, error).into());
+            }
+            Err(error) => return Err(error),
+        };
+        match (&output, &command) {
+            // A forced revert detaches and locks before its fence.
+            (
+                Output::FenceRequired(_),
+                AdminCommand::Volume {
+                    command: VolumeCommand::Revert { is_forced: true, .. }, ..
+                },
+            ) => _ = record_once(&|| event.record(Outcome::Partial)),
+            (Output::FenceRequired(_), _) => {}
+            _ => _ = record_once(&|| event.record(Outcome::Ok)),
+        }
         if let Output::Access(change) = &output {
             self.wait_for_delivery(change, request_id).await?;
-        }
-        // A forced revert detaches and locks before its fence.
-        let needs_fence = matches!(output, Output::FenceRequired(_));
-        if !needs_fence
-            || matches!(
-                command,
-                AdminCommand::Volume { command: VolumeCommand::Revert { is_forced: true, .. }, .. }
-            )
-        {
-            log_change(
-                peer,
-                format_args!("{command:?} pool={pool:?} is_complete={}", !needs_fence),
-            );
         }
         if let Output::Volume(volume_id) = output
             && command.records_deletion_intent()
         {
             self.complete_deletions(volume_id).await?;
         }
-        Ok(self.create_admin_reply(output, &command))
+        let mut reply = self.create_admin_reply(output, &command);
+        if peer.role == Role::Operator {
+            restrict_update(
+                &mut reply.update,
+                &caller,
+                self.borrow_machine().cluster(),
+                reply.volume_id,
+            );
+        }
+        Ok(reply)
+    }
+
+    /// Commits the command or its refusal.
+    async fn run_authorized_request(
+        &self,
+        caller: &Caller,
+        request: Administer,
+        options: CommandOptions,
+    ) -> HandlerResult<Output> {
+        let (request_id, deadline) = (request.request_id, Instant::now() + MAX_CONTROL_WAIT);
+        if let AdminCommand::RemoveNodes { .. }
+        | AdminCommand::Node { command: NodeCommand::Remove { is_forced: true }, .. } =
+            request.command
+        {
+            self.confirm_without_nodes(request.command.get_removed_node_names())?;
+        }
+        self.wait_before_command(request_id).await?;
+        let recorded_result = || self.borrow_machine().get_result(request_id);
+        match self.run_admin_request(caller, request, options, deadline).await {
+            Err(HandlerError::Refused(error)) => match recorded_result() {
+                Some(result) => Ok(result?),
+                None => self.commit(Command::RefuseRequest { request_id, error }).await,
+            },
+            result => result,
+        }
     }
 
     pub async fn handle_prepare_rebuild(
@@ -126,7 +162,7 @@ impl Leader {
     ) -> HandlerResult<()> {
         let was_lost = self.borrow_machine().check_not_lost().is_err();
         self.commit(Command::Restore(Box::new(request.state))).await?;
-        log_change(connection.peer(), format_args!("RestoreState"));
+        create_peer_event("controller.rebuild", connection.peer()).record(Outcome::Ok);
         if was_lost {
             self.confirm_revision();
         }
@@ -137,8 +173,9 @@ impl Leader {
 
     async fn run_admin_request(
         &self,
-        peer: &PeerIdentity,
+        caller: &Caller,
         request: Administer,
+        options: CommandOptions,
         deadline: Instant,
     ) -> HandlerResult<Output> {
         let request_id = request.request_id;
@@ -146,17 +183,20 @@ impl Leader {
         if let Some(result) = find_result() {
             return Ok(result?);
         }
+        let options = CommandOptions { caller: Some(caller.clone()), ..options };
+        // The survey already acts on the volume's clients.
+        self.borrow_machine().check_target(&request.command, &options)?;
         self.check_precondition(&request.command).await?;
-        let survey = self.survey_clients(peer, &request, deadline).await?;
+        let survey = self.survey_clients(caller.role, &request, deadline).await?;
         // An entry that is appended without a majority commits when one returns, however late.
         self.confirm_state().await?;
         let unix_seconds = self.replica.get_unix_seconds();
-        let request = AdminRequest { request, unix_seconds, survey };
+        let request = AdminRequest { request, options: options.into(), unix_seconds, survey };
         loop {
             let output = match find_result() {
                 Some(result) => result?,
                 None => {
-                    let (author_name, request) = (peer.name.clone(), request.clone());
+                    let (author_name, request) = (caller.name.clone(), request.clone());
                     self.commit(Command::AdministerAs { author_name, request }).await?
                 }
             };
@@ -219,7 +259,8 @@ impl Leader {
             AdminCommand::Volume {
                 command:
                     VolumeCommand::Attach { gateway_name, .. }
-                    | VolumeCommand::Transfer { gateway_name, .. },
+                    | VolumeCommand::Transfer { gateway_name, .. }
+                    | VolumeCommand::RequestTransfer { gateway_name, .. },
                 ..
             } if !self.wait_until(|| self.list_gateway_names().contains(gateway_name)).await => {
                 let (name, gateway_names) = (gateway_name.clone(), self.list_gateway_names());
@@ -254,7 +295,8 @@ impl Leader {
             if state_bytes >= max_bytes && self.is_state_limit_recent(max_bytes) {
                 return Err(self.create_retry_error());
             }
-            ensure_argument!(
+            ensure_condition!(
+                CatalogFull,
                 state_bytes < max_bytes,
                 "the cluster map and catalog have reached the {max_bytes} bytes that node {:?} can \
                  store; delete volumes or snapshots, or give that node more space",

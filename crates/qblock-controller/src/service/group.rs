@@ -1,5 +1,6 @@
 //! Handlers for replica set changes, purges and the background pass.
 
+use qblock_audit::Outcome;
 use qblock_protocol::message::control::{
     BeginChanges, BeginChangesReply, Candidate, ListCandidates, RaiseEpochs, RaiseEpochsReply,
     RecordOutcomes, ReportResolved,
@@ -8,7 +9,7 @@ use qblock_protocol::{GroupId, NodeId, Role, StateUpdate};
 use qblock_rpc::ServerConnection;
 
 use super::HandlerResult;
-use super::admin::log_change;
+use super::audit::create_peer_event;
 use super::leader::Leader;
 use crate::machine::{Command, Output};
 
@@ -35,7 +36,8 @@ impl Leader {
         let output = self.commit(Command::BeginChanges { sender, changes }).await?;
         let Output::Changes(results) = output else { unreachable!("output={output:?}") };
         if sender.is_none() {
-            log_change(connection.peer(), format_args!("BeginChanges group_ids={group_ids:?}"));
+            let event = create_peer_event("group.rebuild", connection.peer());
+            event.with_parameter("group_ids", &group_ids).record(Outcome::Ok);
         }
         Ok(BeginChangesReply { results, update: self.select_groups(group_ids) })
     }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use qblock_audit::Outcome;
 use qblock_protocol::message::control::{AddBlockLoss, ListOutdatedClients, MAX_CONTROL_WAIT};
 use qblock_protocol::{Revision, StateUpdate, guard};
 use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, timeout_at};
 
 use super::HandlerResult;
-use super::admin::log_change;
+use super::audit::create_peer_event;
 use super::leader::Leader;
 use crate::machine::Command;
 
@@ -21,7 +22,8 @@ impl Leader {
         self.wait_for_revision_check().await?;
         let sender_id = self.borrow_machine().find_current_node(&connection.peer().name)?.node_id;
         self.commit(Command::AddBlockLoss { sender_id, request }).await?;
-        log_change(connection.peer(), format_args!("{request:?}"));
+        let event = create_peer_event("loss.add", connection.peer());
+        event.with_parameter("key", request.key).record(Outcome::Ok);
         Ok(self.borrow_machine().cluster().select_entries([], [request.key.volume_id]))
     }
 

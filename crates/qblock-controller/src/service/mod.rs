@@ -4,6 +4,7 @@ mod access;
 mod admin;
 mod attach_queue;
 mod attachment;
+mod audit;
 mod confirmation;
 mod deletion;
 mod group;
@@ -17,6 +18,7 @@ mod margin;
 mod node;
 mod node_processes;
 mod omitted_volumes;
+mod operator;
 mod pool;
 mod positions;
 mod process;
@@ -48,7 +50,7 @@ use qblock_rpc::{Listener, Network, PeerIdentity, Router, ServerConnection};
 use tokio::time::{sleep, timeout};
 
 #[cfg(feature = "raft")]
-pub(crate) use self::admin::log_change;
+pub(crate) use self::audit::create_peer_event;
 use self::leader::{Leader, MAJORITY_CHECK_INTERVAL};
 use self::replica::Replica;
 use crate::ServiceConfig;
@@ -127,6 +129,8 @@ impl Service {
             .add_leader_route(Leader::handle_get_status)
             .add_leader_route(Leader::handle_get_rate_window)
             .add_leader_route(Leader::handle_administer)
+            .add_leader_route(Leader::handle_administer_with_options)
+            .add_leader_route(Leader::handle_record_action)
             .add_leader_route(Leader::handle_report_process)
             .add_leader_route(Leader::handle_list_processes)
             .add_leader_route(Leader::handle_report_links)
@@ -221,7 +225,7 @@ fn add_relay_routes(
                 && matches!(timeout(CALL_TIMEOUT, relay).await, Ok(Ok(())))
         })
         .route(async |connection, SetRelayedPeer { role, name, certificate_serial }| {
-            connection.set_relayed_peer(PeerIdentity { role, name, certificate_serial });
+            connection.set_relayed_peer(PeerIdentity::new(role, name, certificate_serial));
         })
 }
 

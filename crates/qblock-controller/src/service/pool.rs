@@ -20,14 +20,16 @@ const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 impl Leader {
     pub async fn handle_list_pools(
         &self,
-        _: &ServerConnection,
+        connection: &ServerConnection,
         _: ListPools,
     ) -> HandlerResult<Vec<PoolStatus>> {
         self.confirm_state().await?;
         if let Some(reason) = self.explain_placement_wait() {
             return Err(ControlError::NotReady { reason }.into());
         }
-        Ok(self.list_pools())
+        let (caller, mut pools) = (connection.peer().to_caller(), self.list_pools());
+        pools.retain(|pool| caller.can_access_pool(Some(&pool.name)));
+        Ok(pools)
     }
 
     pub fn list_pools(&self) -> Vec<PoolStatus> {

@@ -3,22 +3,29 @@
 use qblock_protocol::message::control::{
     ClusterStatus, FetchLatestState, GetRateWindow, GetStatus, NodeStatus,
 };
-use qblock_protocol::{NodeMode, SignedUpdate};
+use qblock_protocol::{NodeMode, Role, SignedUpdate};
 use qblock_rpc::ServerConnection;
 
 use super::HandlerResult;
 use super::leader::Leader;
+use super::operator::restrict_update;
 
 impl Leader {
     pub async fn handle_fetch_latest_state(
         &self,
-        _: &ServerConnection,
+        connection: &ServerConnection,
         request: FetchLatestState,
     ) -> HandlerResult<SignedUpdate> {
         self.check_awaited_nodes()?;
         self.wait_for_revision_check().await?;
         self.confirm_state().await?;
-        Ok(self.replica.create_signed_update(request.known_revision).await)
+        let mut update = self.replica.create_update(request.known_revision).await;
+        if connection.peer().role != Role::Operator {
+            return Ok(self.replica.sign_update(&update));
+        }
+        let operator = connection.peer().to_caller();
+        restrict_update(&mut update, &operator, self.borrow_machine().cluster(), None);
+        Ok(SignedUpdate::new(&update, |_| None))
     }
 
     pub async fn handle_get_rate_window(

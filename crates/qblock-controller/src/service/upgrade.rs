@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use qblock_audit::Outcome;
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::upgrade::{
     FinalizeUpgrade, GetUpgradeStatus, ProcessVersion, UpgradeReadiness, UpgradeStatus,
@@ -10,7 +11,7 @@ use qblock_protocol::{NodeMode, Role, VersionRange};
 use qblock_rpc::ServerConnection;
 
 use super::HandlerResult;
-use super::admin::log_change;
+use super::audit::create_peer_event;
 use super::leader::Leader;
 use super::process::REPORT_TIMEOUT;
 use crate::machine::Command;
@@ -60,7 +61,8 @@ impl Leader {
             )
         } else {
             self.commit(Command::RaiseClusterVersion(version)).await?;
-            log_change(connection.peer(), format_args!("raised cluster_version to {version}"));
+            let event = create_peer_event("upgrade.finalize", connection.peer());
+            event.with_parameter("cluster_version", version).record(Outcome::Ok);
             return Ok(());
         };
         let message = format!("cannot finalize cluster_version={version}: {reason}");

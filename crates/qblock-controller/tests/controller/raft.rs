@@ -87,7 +87,11 @@ impl RaftCluster {
         let network = self.network.create_endpoint(Role::Controller, name);
         let listener = network.listen(address).unwrap();
         // Dropping the inner set ends all the controller's tasks at once, like a crash.
-        async { LocalSet::new().run_until(run_controller(network, listener, config)).await }
+        async {
+            LocalSet::new()
+                .run_until(run_controller(network, listener, config, &|router| router))
+                .await
+        }
     }
 
     async fn stop_controller(&mut self, name: &str) {

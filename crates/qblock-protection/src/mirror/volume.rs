@@ -124,6 +124,7 @@ impl Cycle<'_> {
             creator: snapshot.creator,
             keeps_head: pair.has_later_copy(layer_id),
         };
+        self.source.admin.record_export(&format!("{}@{}", source.name, snapshot.name)).await?;
         let reader = SnapshotSource::open(&self.source, source.clone(), snapshot, base).await?;
         let changes = reader.read_changes().and_then(async |change| {
             self.wait_for_bandwidth(change.parts.iter().map(Bytes::len).sum()).await;

@@ -6,7 +6,7 @@ use crate::{Role, define_methods};
 
 define_methods! {
     300: RequestCertificate => Result<CertificateGrant, String>,
-        [Admin, Controller, Node, Gateway, Monitor, Token];
+        [Admin, Controller, Node, Gateway, Monitor, Token, Operator];
 }
 
 /// A process may ask only for its own role and name. A token may ask for an unused name.

@@ -13,14 +13,14 @@ use super::session::{LogPosition, Witness};
 use crate::{AttachEpoch, HistoryId, NodeId, Revision, StateUpdate, define_methods};
 
 define_methods! {
-    270: StorePositions => Vec<bool>, [Admin, Node, Gateway];
+    270: StorePositions => Vec<bool>, [Admin, Controller, Node, Gateway];
     271: ReportPosition => Option<PositionReceipt>, [Node];
     272: ConfirmStart => bool, [Admin];
     273: FetchPosition => Option<ReportPosition>, [Node];
-    274: StoreOnLeader => LeaderOutcome, [Admin, Node, Gateway];
-    275: RecordPosition => ControlReply<Option<Witness>>, [Admin, Node, Gateway];
+    274: StoreOnLeader => LeaderOutcome, [Admin, Controller, Node, Gateway];
+    275: RecordPosition => ControlReply<Option<Witness>>, [Admin, Controller, Node, Gateway];
     276: CheckReboot => Result<bool, VoteError>, [Admin, Gateway];
-    277: StoreOnWitnesses => bool, [Admin, Node, Gateway];
+    277: StoreOnWitnesses => bool, [Admin, Controller, Node, Gateway];
 }
 
 pub const MAX_WITNESS_COUNT: usize = 3;

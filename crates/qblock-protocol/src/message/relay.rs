@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Role, define_methods};
 
 define_methods! {
-    280: PollRelay => Vec<(String, Bytes)>, [Admin, Gateway];
-    281: DeliverPacket => (), [Admin, Gateway];
+    280: PollRelay => Vec<(String, Bytes)>, [Admin, Controller, Gateway];
+    281: DeliverPacket => (), [Admin, Controller, Gateway];
     282: OpenRelay => bool, [Admin, Gateway, Monitor];
     283: SetRelayedPeer => (), [Controller];
 }

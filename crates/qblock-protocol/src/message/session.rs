@@ -16,9 +16,9 @@ define_methods! {
     5: FetchEntries => SignedUpdate, [Admin, Node, Gateway];
     6: PushSignedState => bool, [Admin, Gateway];
     8: AnnounceOpenVolumes => (), [Admin, Gateway];
-    9: ListAnnouncedClients => Vec<String>, [Admin];
-    28: CloseLostAnnouncements => (), [Admin];
-    113: StoreFence => Option<Vote<Member>>, [Admin];
+    9: ListAnnouncedClients => Vec<String>, [Admin, Controller];
+    28: CloseLostAnnouncements => (), [Admin, Controller];
+    113: StoreFence => Option<Vote<Member>>, [Admin, Controller];
     310: FencePredecessor => SignedUpdate, [Admin, Gateway];
 }
 

@@ -127,6 +127,10 @@ impl ClusterState {
         &self.pools.value
     }
 
+    pub fn pools_revision(&self) -> Revision {
+        self.pools.revision
+    }
+
     pub fn gateways(&self) -> &Revised<GatewayTable> {
         &self.gateways
     }

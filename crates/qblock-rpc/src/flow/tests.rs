@@ -180,7 +180,7 @@ fn delays_write_until_lag_of_its_volume_is_within_limit() {
     (0..2).for_each(|_| connection.answer_request(MIB));
 
     assert_eq!(connection.released_tickets, [tickets[3].unwrap()]);
-    assert_eq!(connection.skipped_ids, []);
+    assert_eq!(connection.skipped_ids, [0; 0]);
 }
 
 #[test]
@@ -191,7 +191,7 @@ fn keeps_copies_for_stalled_node_without_delay_and_skips_them_after_timeout() {
     assert!(
         (1..=8).all(|index| connection.submit_third_copy(create_write(1, index, MIB)).is_none())
     );
-    assert_eq!(connection.skipped_ids, []);
+    assert_eq!(connection.skipped_ids, [0; 0]);
     connection.now += SILENT_MEMBER_TIMEOUT;
 
     connection.submit_third_copy(create_write(1, 9, MIB));

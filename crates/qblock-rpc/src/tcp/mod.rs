@@ -166,7 +166,11 @@ impl TcpNetwork {
 
 impl Network for TcpNetwork {
     fn is_gateway(&self) -> bool {
-        self.tls.get().role == Role::Gateway
+        self.tls.get().identity.role == Role::Gateway
+    }
+
+    fn get_own_identity(&self) -> Option<PeerIdentity> {
+        Some(self.tls.get().identity.clone())
     }
 
     fn raise_cluster_version(&self, version: ClusterVersion) {

@@ -17,7 +17,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use super::signature::MessageSigner;
 use crate::credentials::format_server_name;
-use crate::{Credentials, CredentialsError};
+use crate::{Credentials, CredentialsError, PeerIdentity};
 
 /// Time between two reads of the credential files.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,7 +26,7 @@ pub(super) struct TlsConfigurations {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     pub(super) signer: MessageSigner,
-    pub(super) role: Role,
+    pub(super) identity: PeerIdentity,
 }
 
 impl TlsConfigurations {
@@ -69,7 +69,7 @@ impl TlsConfigurations {
         (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
 
         Ok(Self {
-            role: credentials.parse_certificate()?.identity.role,
+            identity: credentials.parse_certificate()?.identity,
             client: Arc::new(client),
             server: Arc::new(server),
             signer,
@@ -134,6 +134,11 @@ impl CurrentTls {
 }
 
 impl Credentials {
+    /// Returns the settings of a server that presents this certificate, and admits those of its cluster.
+    pub fn create_server_config(&self) -> Result<ServerConfig, CredentialsError> {
+        Ok(Arc::unwrap_or_clone(TlsConfigurations::new(self)?.server))
+    }
+
     /// Checks that the key matches the certificate, and that peers accept that at this machine's time.
     pub fn verify(&self) -> Result<(), CredentialsError> {
         let signer = TlsConfigurations::new(self)?.signer;

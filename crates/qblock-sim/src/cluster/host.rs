@@ -197,7 +197,7 @@ impl Cluster {
             Role::Gateway if self.options.serves_nbd => {
                 process.spawn(self.run_nbd_gateway(&host, network))
             }
-            Role::Gateway | Role::Admin | Role::Monitor | Role::Token => {
+            Role::Gateway | Role::Admin | Role::Monitor | Role::Token | Role::Operator => {
                 process.spawn(cluster.run_gateway(host.clone(), network))
             }
         };

@@ -37,7 +37,7 @@ pub(super) struct Binding {
 
 impl Endpoint {
     pub(crate) fn new(network: &Rc<SimulatedNetwork>, role: Role, name: &str) -> Self {
-        let identity = PeerIdentity { role, name: name.into(), certificate_serial: 0 };
+        let identity = PeerIdentity::new(role, name.into(), 0);
         Self {
             network: network.clone(),
             host: Rc::new(Host { name: name.into(), identity, close_delay: Cell::new(None) }),
@@ -138,7 +138,7 @@ impl Network for Endpoint {
 
     fn verify_signature(&self, _: &[u8], signature: &[u8]) -> Option<PeerIdentity> {
         let (role, name) = postcard::from_bytes(signature).ok()?;
-        Some(PeerIdentity { role, name, certificate_serial: 0 })
+        Some(PeerIdentity::new(role, name, 0))
     }
 }
 

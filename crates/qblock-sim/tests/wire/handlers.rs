@@ -7,7 +7,9 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use qblock_protocol::message::authority::RequestCertificate;
-use qblock_protocol::message::control::RemoveController;
+use qblock_protocol::message::control::{
+    DelegateAnnouncementCheck, DelegateFence, DelegatePush, RemoveController,
+};
 use qblock_protocol::{Method, Role};
 use qblock_rpc::{Frame, FrameKind};
 use rand::Rng;
@@ -25,8 +27,15 @@ const REQUESTS_PER_SEED: usize = 200;
 /// For the whole cluster, including its in-memory disks.
 const MAX_HEAP_BYTES: usize = 64 << 20;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
-/// The Raft layer and the certificate authority serve these, and neither runs on a virtual clock.
-const UNSERVED_METHODS: [&str; 2] = [RemoveController::NAME, RequestCertificate::NAME];
+/// The Raft layer, the certificate authority and the controller's command serve these, and none runs on a
+/// virtual clock.
+const UNSERVED_METHODS: [&str; 5] = [
+    RemoveController::NAME,
+    RequestCertificate::NAME,
+    DelegatePush::NAME,
+    DelegateFence::NAME,
+    DelegateAnnouncementCheck::NAME,
+];
 
 /// Returns the workload's latest request of `method`, or a generated one from a permitted sender.
 fn draw_valid_request(rng: &mut SmallRng, traffic: &Traffic, method: &MethodInfo) -> Request {

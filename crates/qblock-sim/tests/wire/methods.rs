@@ -86,4 +86,5 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     traffic: ReportCompletedRequests, ListRequestRates, ListRepairedBytes;
     authority: RequestCertificate;
     session: FencePredecessor;
+    control: AdministerWithOptions, RecordAction, DelegatePush, DelegateFence, DelegateAnnouncementCheck;
 };

@@ -5,5 +5,5 @@ mod server;
 mod token;
 
 pub use self::client::{enroll_process, read_current_certificate, renew_certificate, run_renewal};
-pub use self::server::serve_authority;
+pub use self::server::{describe_certificate, serve_authority};
 pub use self::token::EnrollmentToken;

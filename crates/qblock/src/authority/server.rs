@@ -6,12 +6,13 @@ use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow, ensure};
+use qblock_audit::{Event, Outcome};
 use qblock_client::ClusterDirectory;
 use qblock_client::admin::{Admin, AdminError};
 use qblock_protocol::message::authority::{CertificateGrant, RequestCertificate};
-use qblock_protocol::message::control::{ControlError, GetStatus};
+use qblock_protocol::message::control::{ClientAction, ControlError, GetStatus};
 use qblock_protocol::{ClusterState, Liveness, NodeId, Revision, Role};
-use qblock_rpc::{PeerIdentity, Router};
+use qblock_rpc::{CertificateInfo, PeerIdentity, Router};
 use tokio::time::{Instant, sleep};
 
 use super::client::get_authority_address;
@@ -62,14 +63,44 @@ pub async fn serve_authority(
             let (peer, connect_time) = &*session;
             let result = authority.grant_certificate(peer, *connect_time, &request).await;
             let result = result.map_err(|error| format!("{error:#}"));
-            let (RequestCertificate { role, name, .. }, refusal) = (request, result.as_ref().err());
-            tracing::info!(%role, ?name, requester = ?peer.name, refusal, "certificate request");
+            record_request(peer, &request, &result);
             result
         },
     );
     tokio::select! {
         () = router.serve(listener) => Ok(()),
         error = ProcessReporter::new(&directory, cluster).run() => Err(error),
+    }
+}
+
+pub fn describe_certificate(certificate: &CertificateInfo) -> ClientAction {
+    let PeerIdentity { role, name, certificate_serial, pools } = certificate.identity.clone();
+    let expires_unix_seconds = convert_to_unix_seconds(certificate.expiry_time);
+    ClientAction::IssueCertificate {
+        role,
+        name,
+        pools,
+        serial: certificate_serial.to_string(),
+        expires_unix_seconds,
+    }
+}
+
+fn record_request(
+    peer: &PeerIdentity,
+    request: &RequestCertificate,
+    result: &Result<CertificateGrant, String>,
+) {
+    let certificate =
+        result.as_ref().ok().and_then(|it| CertificateInfo::from_pem(&it.certificate_pem).ok());
+    let event = match certificate {
+        Some(certificate) => Event::from_action(&describe_certificate(&certificate)),
+        None => Event::new("certificate.issue", Some(&request.name))
+            .with_parameter("role", request.role),
+    };
+    let event = event.with_caller(&peer.to_caller());
+    match result {
+        Ok(_) => event.record(Outcome::Ok),
+        Err(error) => event.record_error(Outcome::Denied, error),
     }
 }
 
@@ -112,6 +143,8 @@ impl Authority {
             certificate_pem: self.provisioner.sign_key(
                 role,
                 name,
+                // Only a renewal can be for an operator.
+                &peer.pools,
                 public_key_pem,
                 self.lifetime,
             )?,

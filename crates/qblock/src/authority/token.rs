@@ -29,7 +29,7 @@ impl EnrollmentToken {
         let unix_seconds = convert_to_unix_seconds(SystemTime::now());
         let name = format!("{role}-{unix_seconds:x}{:08x}", rand::random::<u32>());
         let Credentials { authority_pem, identity_pem } =
-            provisioner.issue_credentials(Role::Token, &name, lifetime)?;
+            provisioner.issue_credentials(Role::Token, &name, &[], lifetime)?;
         Ok(Self { authority, authority_pem, identity_pem })
     }
 

@@ -238,6 +238,7 @@ fn read_nbd_port(cluster: &LocalCluster) -> Result<u16> {
 
 async fn start_cluster(cluster: &LocalCluster) -> Result<ReadyReport> {
     let monitor = cluster.find_or_create_monitor()?;
+    cluster.create_admin_services()?;
     cluster.start_all().await?;
     let admin = cluster.connect_admin()?;
     let gateway_addresses = cluster.list_gateway_addresses()?;
@@ -265,6 +266,7 @@ async fn start_cluster(cluster: &LocalCluster) -> Result<ReadyReport> {
         node_count: cluster.list_processes(Role::Node)?.len(),
         volume_uri: first_address.map(|address| format!("nbd://{address}/{FIRST_VOLUME_NAME}")),
         dashboard_url: format!("http://{}/", monitor.read_address()?),
+        api_socket: cluster.find_process("api-0")?.read_socket_path()?,
         gateway_addresses,
         needs_controller_rebuild,
     })
@@ -297,6 +299,7 @@ struct ReadyReport {
     gateway_addresses: Vec<SocketAddr>,
     volume_uri: Option<String>,
     dashboard_url: String,
+    api_socket: Option<PathBuf>,
     needs_controller_rebuild: bool,
 }
 
@@ -317,6 +320,7 @@ impl ReadyReport {
             lines.push(format!("gateway-{index} exports each volume as nbd://{address}/NAME"));
         }
         lines.push(format!("Dashboard: {dashboard_url}"));
+        lines.extend(self.api_socket.iter().map(|path| format!("API: {}", path.display())));
         lines.push("\nTry next:".into());
         if !is_default_directory {
             let quoted_directory = directory.to_string_lossy().replace('\'', r"'\''");

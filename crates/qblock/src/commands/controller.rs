@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use qblock_client::admin::{AdminProvider, add_delegation_routes};
 use qblock_controller::{
     Backup, ControllerConfig, RebuildOptions, RebuildReport, rebuild_controllers, run_controller,
 };
@@ -134,10 +135,12 @@ async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) 
         node_addresses: directory.read_node_addresses(),
     };
     let reporter = ProcessReporter::new(&directory, directory.connect(rack)?).with_host(host);
+    let provider = AdminProvider::new(directory.clone());
+    let add_routes = |router| add_delegation_routes(router, &provider);
     tokio::select! {
         biased;
         () = termination => Ok(()),
-        result = run_controller(network, listener, config) => Ok(result?),
+        result = run_controller(network, listener, config, &add_routes) => Ok(result?),
         error = reporter.run() => Err(error),
     }
 }

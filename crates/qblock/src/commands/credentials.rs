@@ -6,30 +6,35 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use qblock_audit::{Event, Outcome};
 use qblock_protocol::Role;
-use qblock_protocol::message::control::AdminCommand;
+use qblock_protocol::message::control::{AdminCommand, ControlError};
 use qblock_rpc::CertificateInfo;
 use serde::Serialize;
 
 use super::GlobalOptions;
-use crate::authority::{EnrollmentToken, enroll_process, renew_certificate};
-use crate::output::{format_fields, format_table, format_timestamp};
+use crate::authority::{EnrollmentToken, describe_certificate, enroll_process, renew_certificate};
+use crate::output::{format_fields, format_list, format_table, format_timestamp};
 use crate::provisioning::{Provisioner, parse_lifetime};
-use crate::units::{convert_to_unix_seconds, parse_label};
+use crate::units::{convert_to_unix_seconds, parse_label, parse_name};
 
 const ENROLLED_ROLES: &[&str] = &["node", "gateway"];
-const ISSUED_ROLES: &[&str] = &["controller", "node", "gateway", "monitor", "admin"];
-const ALL_ROLES: &[&str] = &["controller", "node", "gateway", "monitor", "admin", "token"];
+const ISSUED_ROLES: &[&str] = &["controller", "node", "gateway", "monitor", "operator", "admin"];
+const ALL_ROLES: &[&str] =
+    &["controller", "node", "gateway", "monitor", "operator", "admin", "token"];
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Write a cluster directory for one process or administrator, or renew its certificate
+    /// Write a cluster directory for one process, operator or administrator, or renew its certificate
     Issue {
         #[arg(ignore_case = true, value_parser = create_role_parser(ISSUED_ROLES))]
         role: Role,
         /// Name of the process, unique in the cluster
         #[arg(value_parser = parse_label)]
         name: String,
+        /// A pool whose volumes the operator manages; repeat it for several
+        #[arg(long, value_parser = parse_name)]
+        pool: Vec<String>,
         /// Directory to write; pass it to the process as --cluster
         #[arg(long, value_name = "DIRECTORY")]
         output: PathBuf,
@@ -87,13 +92,23 @@ impl Command {
         let open_provisioner = || Provisioner::open(&options.get_cluster_path()?);
         let directory = match self {
             Self::Show => options.open_directory()?,
-            Self::Issue { role, name, output, lifetime } => {
-                open_provisioner()?.issue_directory(role, &name, lifetime, &output)?
+            Self::Issue { role, name, pool: pools, output, lifetime } => {
+                if (role == Role::Operator) == pools.is_empty() {
+                    let message =
+                        "an operator needs at least one --pool, and no other role takes it";
+                    return Err(ControlError::InvalidValue(message.into()).into());
+                }
+                let directory =
+                    open_provisioner()?.issue_directory(role, &name, &pools, lifetime, &output)?;
+                record_certificate(options, directory.certificate()).await;
+                directory
             }
             Self::CreateToken { role, output, lifetime } => {
                 let token = EnrollmentToken::create(&open_provisioner()?, role, lifetime)?;
                 token.save(&output)?;
-                return print_certificate(options, &token.to_credentials().parse_certificate()?);
+                let certificate = token.to_credentials().parse_certificate()?;
+                record_certificate(options, &certificate).await;
+                return print_certificate(options, &certificate);
             }
             Self::Enroll { name, token, output } => {
                 enroll_process(&EnrollmentToken::load(&token)?, &name, &output).await?
@@ -106,6 +121,17 @@ impl Command {
             Self::List => return print_identities(options).await,
         };
         print_certificate(options, directory.certificate())
+    }
+}
+
+/// The authority's key alone issues a certificate, so a leader's refusal cannot undo that.
+async fn record_certificate(options: &GlobalOptions, certificate: &CertificateInfo) {
+    let action = describe_certificate(certificate);
+    let record =
+        async { anyhow::Ok(options.connect_admin()?.record_action(action.clone()).await?) };
+    if let Err(error) = record.await {
+        tracing::warn!(%error, "the controllers have not recorded the certificate");
+        Event::from_action(&action).record(Outcome::Ok);
     }
 }
 
@@ -181,6 +207,8 @@ async fn print_identities(options: &GlobalOptions) -> Result<()> {
 struct CertificateReport<'a> {
     name: &'a str,
     role: Role,
+    /// Those of an operator.
+    pools: &'a [String],
     cluster_id: String,
     serial: String,
     expires_unix_seconds: u64,
@@ -190,17 +218,23 @@ fn print_certificate(options: &GlobalOptions, certificate: &CertificateInfo) -> 
     let report = CertificateReport {
         name: &certificate.identity.name,
         role: certificate.identity.role,
+        pools: &certificate.identity.pools,
         cluster_id: certificate.cluster_id.to_string(),
         serial: certificate.identity.certificate_serial.to_string(),
         expires_unix_seconds: convert_to_unix_seconds(certificate.expiry_time),
     };
     options.output.print_report(&report, |report| {
-        format_fields([
-            ("Name", report.name.into()),
-            ("Role", report.role.to_string()),
-            ("Cluster", report.cluster_id.clone()),
-            ("Serial", report.serial.clone()),
-            ("Expires", format_timestamp(report.expires_unix_seconds)),
-        ])
+        let pools = (!report.pools.is_empty()).then(|| ("Pools", format_list(report.pools)));
+        format_fields(
+            [
+                ("Name", report.name.into()),
+                ("Role", report.role.to_string()),
+                ("Cluster", report.cluster_id.clone()),
+                ("Serial", report.serial.clone()),
+                ("Expires", format_timestamp(report.expires_unix_seconds)),
+            ]
+            .into_iter()
+            .chain(pools),
+        )
     })
 }

@@ -17,6 +17,7 @@ use sd_notify::NotifyState;
 
 use super::GlobalOptions;
 use super::credentials::revoke_name;
+use super::libvirt_hook::{HookArguments, run_hook};
 use crate::config_file::ConfigFileOption;
 use crate::earlier_release::{
     check_earlier_release_stopped, has_obsolete_files, remove_obsolete_files,
@@ -38,6 +39,8 @@ pub enum Command {
     Run(RunOptions),
     /// List the gateways, with their state and version
     List,
+    /// Transfer the volumes of a guest that migrates here; libvirt runs this with its definition on standard input
+    LibvirtHook(HookArguments),
     /// Revoke a gateway's certificate. Its claims end; move its attached volumes with `volume attach --force`
     Remove {
         #[arg(value_parser = parse_label)]
@@ -90,6 +93,7 @@ impl Command {
     pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
         match self {
             Self::Run(run_options) => run_gateway(run_options, options).await,
+            Self::LibvirtHook(arguments) => run_hook(options, arguments).await,
             Self::List => print_gateway_list(options).await,
             Self::Remove { name, yes } => revoke_name(options, Role::Gateway, name, yes).await,
         }

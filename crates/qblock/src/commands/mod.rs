@@ -1,5 +1,6 @@
 //! The command line: one module for each noun.
 
+mod api;
 mod authority;
 mod block;
 mod cluster;
@@ -10,6 +11,7 @@ mod credentials;
 mod fsck;
 mod gateway;
 mod group;
+mod libvirt_hook;
 mod loss;
 mod maintenance;
 mod maintenance_links;
@@ -37,6 +39,7 @@ use anyhow::Result;
 use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
+use qblock_api::{ErrorCode, Failure};
 use qblock_client::admin::AdminError;
 use qblock_console::GlobalOptions;
 use qblock_protocol::message::control::ControlError;
@@ -133,6 +136,9 @@ enum Command {
     /// Run the service that enrolls machines and renews certificates
     #[command(subcommand)]
     Authority(authority::Command),
+    /// Run the HTTP API
+    #[command(subcommand)]
+    Api(api::Command),
     /// Run the dashboard and the Prometheus exporter
     #[command(subcommand)]
     Monitor(monitor::Command),
@@ -170,6 +176,7 @@ impl Command {
             Self::Upgrade(command) => command.run(options).await,
             Self::Credentials(command) => command.run(options).await,
             Self::Authority(command) => command.run(options).await,
+            Self::Api(command) => command.run(options).await,
             Self::Monitor(command) => command.run(options).await,
             Self::Bench(command) => command.run(options).await,
             Self::Completions { shell } => print_completions(shell),
@@ -179,21 +186,35 @@ impl Command {
 
 /// Runs the command in this process's arguments, and prints its error if it fails.
 pub fn run_command_line() -> ExitCode {
-    let Err(error) = run_command() else { return ExitCode::SUCCESS };
-    // Standard error can be a log file on a full disk, for which `eprintln!` would panic.
-    let _ = writeln!(stderr(), "error: {error:#}");
-    match error.downcast_ref() {
-        Some(AdminError::Refused(ControlError::InvalidValue(_))) => ExitCode::from(2),
-        _ => ExitCode::FAILURE,
+    let arguments = Vec::from_iter(std::env::args_os());
+    // A command line that cannot be parsed must also get its error as JSON.
+    let is_json = arguments.iter().take_while(|&it| it != "--").any(|it| it == "--json");
+    let Err(error) = run_command(arguments) else { return ExitCode::SUCCESS };
+    let usage_error = error.downcast_ref::<clap::Error>();
+    if let Some(error) = usage_error.filter(|error| !is_json || !error.use_stderr()) {
+        error.exit();
     }
+    let line = match usage_error {
+        Some(error) => {
+            let message = error.to_string();
+            Failure::new(ErrorCode::InvalidArgument, message.trim().trim_start_matches("error: "))
+                .to_json()
+        }
+        None if is_json => Failure::from_chain(&error).to_json(),
+        None => format!("error: {error:#}"),
+    };
+    // Standard error can be a log file on a full disk, for which `eprintln!` would panic.
+    let _ = writeln!(stderr(), "{line}");
+    let is_invalid_value =
+        matches!(error.downcast_ref(), Some(AdminError::Refused(ControlError::InvalidValue(_))));
+    if is_invalid_value || usage_error.is_some() { ExitCode::from(2) } else { ExitCode::FAILURE }
 }
 
-fn run_command() -> Result<()> {
-    let mut arguments = Vec::from_iter(std::env::args_os());
+fn run_command(mut arguments: Vec<OsString>) -> Result<()> {
     trim_refused_values(&mut arguments);
     append_file_options(CommandLine::command(), &mut arguments)?;
     trim_refused_values(&mut arguments);
-    let CommandLine { command, options } = CommandLine::parse_from(arguments);
+    let CommandLine { command, options } = CommandLine::try_parse_from(arguments)?;
     let _log_guard = initialize_logging();
     // Controllers, gateways and `fsck` have a connection to every node.
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -224,6 +245,9 @@ fn trim_refused_values(arguments: &mut [OsString]) {
 fn initialize_logging() -> WorkerGuard {
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LOG_LINES).finish(stderr());
+    // Neither the filter nor the rate limit applies to the audit trail.
+    let audit_writer = writer.clone();
+    qblock_audit::set_output(move |line| _ = audit_writer.clone().write_all(line));
     let filter = EnvFilter::try_from_env("QBLOCK_LOG");
     tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("qblock=info")))

@@ -1,14 +1,15 @@
 //! `qblock node`.
 
-use anyhow::{Result, ensure};
-use clap::Subcommand;
-use qblock_protocol::message::control::{AdminCommand, NodeCommand};
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use qblock_protocol::NodeMode;
+use qblock_protocol::message::control::{AdminCommand, HoldScope, NodeCommand};
 
 use super::GlobalOptions;
 use super::fsck::create_progress_display;
 use super::node_service::{RunArguments, run_node};
 use super::status::format_node_table;
-use crate::units::{format_size, parse_name, parse_quota};
+use crate::units::{format_size, parse_label, parse_name, parse_quota};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -24,15 +25,9 @@ pub enum Command {
         size: u64,
     },
     /// Start moving all of a node's required copies to other nodes
-    Drain {
-        #[arg(value_parser = parse_name)]
-        node: String,
-    },
+    Drain(NodeSelection),
     /// Return a draining node to service
-    CancelDrain {
-        #[arg(value_parser = parse_name)]
-        node: String,
-    },
+    CancelDrain(NodeSelection),
     /// Let rebooted nodes vote although a partner is down, if their machines were not restored
     Confirm {
         #[arg(required = true, value_name = "NODE", value_parser = parse_name)]
@@ -51,9 +46,19 @@ pub enum Command {
     },
 }
 
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub struct NodeSelection {
+    #[arg(value_parser = parse_name)]
+    node: Option<String>,
+    /// Select every node with this host label
+    #[arg(long, value_parser = parse_label)]
+    host: Option<String>,
+}
+
 impl Command {
     pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
-        let (command, confirmation, node) = match self {
+        let confirmation = match self {
             Self::Run(arguments) => return run_node(options, arguments).await,
             Self::List => {
                 let nodes = options.connect_admin()?.fetch_status().await?.nodes;
@@ -61,23 +66,49 @@ impl Command {
             }
             Self::SetQuota { node, size } => {
                 check_min_quota(options, &node, size).await?;
-                let confirmation = format!("Set the quota of {node:?} to {}.", format_size(size));
-                (NodeCommand::SetQuota { quota_bytes: size }, confirmation, node)
+                let command = NodeCommand::SetQuota { quota_bytes: size };
+                options.connect_admin()?.change_node(&node, command).await?;
+                format!("Set the quota of {node:?} to {}.", format_size(size))
             }
-            Self::Drain { node } => (
-                NodeCommand::Drain,
-                format!("Draining {node:?}. `qblock node list` shows when it is drained."),
-                node,
-            ),
-            Self::CancelDrain { node } => {
-                (NodeCommand::CancelDrain, format!("Returned {node:?} to service."), node)
+            Self::Drain(selection) => {
+                let names = change_nodes(options, selection, NodeCommand::Drain).await?;
+                format!("Draining {names}. `qblock node list` shows when it is drained.")
+            }
+            Self::CancelDrain(selection) => {
+                let names = change_nodes(options, selection, NodeCommand::CancelDrain).await?;
+                format!("Returned {names} to service.")
             }
             Self::Confirm { nodes, yes } => return confirm_nodes(options, nodes, yes).await,
             Self::Remove { nodes, force } => return remove_nodes(options, nodes, force).await,
         };
-        options.connect_admin()?.change_node(&node, command).await?;
         options.output.print_confirmation(confirmation)
     }
+}
+
+/// Returns the quoted names of the nodes.
+async fn change_nodes(
+    options: &GlobalOptions,
+    selection: NodeSelection,
+    command: NodeCommand,
+) -> Result<String> {
+    let (admin, mut names) = (options.connect_admin()?, Vec::from_iter(selection.node));
+    if let Some(scope) = selection.host.map(HoldScope::Host) {
+        let state = admin.fetch_state().await?;
+        let nodes =
+            state.iter_nodes().filter(|it| it.mode != NodeMode::Removed && scope.contains(it));
+        names.extend(nodes.map(|node| node.name.clone()));
+        ensure!(!names.is_empty(), "no node is in {scope}; see `qblock node list`");
+    }
+    for (index, name) in names.iter().enumerate() {
+        match admin.change_node(name, command).await {
+            Err(error) if index > 0 => {
+                return Err(error)
+                    .context(format!("only {:?} of {names:?} have changed", &names[..index]));
+            }
+            result => result?,
+        }
+    }
+    Ok(Vec::from_iter(names.iter().map(|name| format!("{name:?}"))).join(", "))
 }
 
 async fn confirm_nodes(options: &GlobalOptions, names: Vec<String>, yes: bool) -> Result<()> {

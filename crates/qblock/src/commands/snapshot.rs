@@ -1,20 +1,19 @@
 //! `qblock snapshot`.
 
-use std::str::FromStr;
-use std::{fmt, slice};
+use std::slice;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
+use qblock_api::report::SnapshotReport;
 use qblock_client::admin::Admin;
 use qblock_protocol::message::control::VolumeCommand;
-use qblock_protocol::{Parent, compute_device_bytes};
 use serde::Serialize;
 
 use super::volume::describe_locks;
 use super::{GlobalOptions, snapshot_stream};
 use crate::export_uri::find_server;
 use crate::output::{format_table, format_timestamp};
-use crate::units::{format_size, parse_name};
+use crate::units::{SnapshotName, format_size, parse_name};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -78,46 +77,12 @@ impl Command {
     }
 }
 
-/// An argument of the form `NAME@SNAPSHOT`.
-#[derive(Clone)]
-pub struct SnapshotName {
-    pub volume: String,
-    pub snapshot: String,
-}
-
-impl SnapshotName {
-    pub fn get_parts(&self) -> (&str, &str) {
-        (&self.volume, &self.snapshot)
-    }
-}
-
-impl FromStr for SnapshotName {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.split_once('@').map(|names| (parse_name(names.0), parse_name(names.1))) {
-            Some((Ok(volume), Ok(snapshot))) => Ok(Self { volume, snapshot }),
-            _ => Err("expected NAME@SNAPSHOT, such as golden@v1"),
-        }
-    }
-}
-
-impl fmt::Display for SnapshotName {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:?}", format!("{}@{}", self.volume, self.snapshot))
-    }
-}
-
 #[derive(Serialize)]
-struct SnapshotReport<'a> {
-    name: &'a str,
-    size_bytes: u64,
+struct MeasuredSnapshot {
+    #[serde(flatten)]
+    snapshot: SnapshotReport,
     /// The space that deleting only this snapshot would free; `None` if no node replied.
     exclusive_bytes: Option<u64>,
-    created_unix_seconds: u64,
-    /// Whether a deletion has begun, and no two members of a group have stored it yet.
-    deleting: bool,
-    clones: Vec<&'a str>,
     /// At this machine's gateway, if one runs.
     uri: Option<String>,
 }
@@ -127,26 +92,17 @@ async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str)
     let (usages, server) =
         tokio::join!(admin.measure_snapshots(slice::from_ref(&volume)), find_server(admin, None));
     let usage = usages.and_then(|mut usages| usages.pop());
-    let state = admin.cluster().state();
-    let snapshots = volume.iter_listed_snapshots().map(|snapshot| {
-        let parent = Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id });
-        let clones = state.iter_volumes().filter(|clone| clone.parent == parent);
-        SnapshotReport {
-            name: &snapshot.name,
-            size_bytes: compute_device_bytes(snapshot.size_bytes),
-            exclusive_bytes: (usage.as_ref())
-                .map(|usage| usage.exclusive_bytes.get(&snapshot.layer_id).copied().unwrap_or(0)),
-            created_unix_seconds: snapshot.created_unix_seconds,
-            deleting: volume.is_snapshot_deleting(snapshot),
-            clones: clones.map(|clone| clone.name.as_str()).collect(),
-            uri: server
-                .as_ref()
-                .filter(|_| !volume.is_snapshot_deleting(snapshot))
-                .map(|server| server.format_export(&format!("{}@{}", volume.name, snapshot.name))),
-        }
+    let snapshots = volume.iter_listed_snapshots().map(|snapshot| MeasuredSnapshot {
+        snapshot: SnapshotReport::new(admin, &volume, snapshot),
+        exclusive_bytes: (usage.as_ref())
+            .map(|usage| usage.exclusive_bytes.get(&snapshot.layer_id).copied().unwrap_or(0)),
+        uri: server
+            .as_ref()
+            .filter(|_| !volume.is_snapshot_deleting(snapshot))
+            .map(|server| server.format_export(&format!("{}@{}", volume.name, snapshot.name))),
     });
     options.output.print_report(&snapshots.collect::<Vec<_>>(), |snapshots| {
-        let rows = snapshots.iter().map(|snapshot| {
+        let rows = snapshots.iter().map(|MeasuredSnapshot { snapshot, exclusive_bytes, uri }| {
             [
                 format!(
                     "{}{}",
@@ -154,10 +110,10 @@ async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str)
                     if snapshot.deleting { " (being deleted)" } else { "" }
                 ),
                 format_size(snapshot.size_bytes),
-                snapshot.exclusive_bytes.map_or("unknown".into(), format_size),
+                exclusive_bytes.map_or("unknown".into(), format_size),
                 format_timestamp(snapshot.created_unix_seconds),
                 snapshot.clones.len().to_string(),
-                snapshot.uri.clone().unwrap_or("-".into()),
+                uri.clone().unwrap_or("-".into()),
             ]
         });
         format_table(["NAME", "SIZE", "DELETION FREES", "CREATED", "CLONES", "URI"], rows)

@@ -10,9 +10,8 @@ use qblock_client::admin::Admin;
 use qblock_protection::{receive_snapshot, send_snapshot};
 
 use super::GlobalOptions;
-use super::snapshot::SnapshotName;
 use crate::image::create_progress_bar;
-use crate::units::{format_size, parse_name};
+use crate::units::{SnapshotName, format_size, parse_name};
 
 /// A larger pipe saves most context switches. This is the limit for an unprivileged process.
 const PIPE_BYTES: usize = 1 << 20;
@@ -45,6 +44,7 @@ impl Command {
         match self {
             Self::Send { name, from } => {
                 let output = open_standard_stream(stdout(), "standard output")?;
+                admin.record_export(&format!("{}@{}", name.volume, name.snapshot)).await?;
                 let base_name = from.as_ref().map(SnapshotName::get_parts);
                 (send_snapshot(admin, name.get_parts(), base_name, output, report_progress).await)
                     .with_context(|| format!("cannot send {name}"))

@@ -1,27 +1,58 @@
 //! `qblock volume usage`.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::Args;
-use qblock_client::admin::{Admin, UsageReport};
+use clap::{Args, ValueEnum};
+use qblock_client::admin::{Admin, UsageReport, UsageSummary};
+use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::traffic::MAX_RATE_WINDOW;
 
 use super::GlobalOptions;
 use crate::output::{format_list, format_table, start_spinner};
-use crate::units::{format_size, parse_duration, parse_name};
+use crate::units::{format_size, parse_count, parse_duration, parse_name};
 
 const DEFAULT_GROWTH_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct UsageArguments {
-    /// [default: all volumes, largest first]
+    /// [default: all volumes]
     #[arg(value_parser = parse_name)]
     name: Option<String>,
     /// Time over which the rates are measured [default: the last minute for requests, 1s for growth]
     #[arg(long, value_parser = parse_duration)]
     interval: Option<Duration>,
+    /// List the highest first
+    #[arg(long, value_enum, ignore_case = true, default_value_t = SortKey::Size)]
+    sort: SortKey,
+    /// List only the first volumes
+    #[arg(long, value_name = "COUNT", value_parser = parse_count)]
+    top: Option<u64>,
+    /// List only this pool's volumes
+    #[arg(long, value_parser = parse_name, conflicts_with = "name")]
+    pool: Option<String>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum SortKey {
+    /// Exclusive and snapshot bytes
+    Size,
+    /// Reads and writes per second
+    Iops,
+    /// Bytes read and written per second
+    Bandwidth,
+}
+
+impl SortKey {
+    /// An unknown rate is below every known one.
+    fn compute_value(self, volume: &UsageSummary) -> f64 {
+        let (first, second) = match self {
+            Self::Size => return (volume.exclusive_bytes + volume.snapshot_bytes) as f64,
+            Self::Iops => (volume.reads_per_second, volume.writes_per_second),
+            Self::Bandwidth => (volume.read_bytes_per_second, volume.written_bytes_per_second),
+        };
+        first.zip(second).map_or(-1.0, |(first, second)| first + second)
+    }
 }
 
 pub(super) async fn print_usage(
@@ -34,7 +65,17 @@ pub(super) async fn print_usage(
         .map(|default| arguments.interval.unwrap_or(default));
     let mut report = admin.measure_usage(arguments.name.as_deref(), interval, rate_window).await?;
     drop(spinner);
-    report.volumes.sort_by_key(|volume| Reverse(volume.exclusive_bytes + volume.snapshot_bytes));
+    let UsageArguments { sort, top, pool, .. } = arguments;
+    if let Some(name) = pool {
+        if !admin.cluster().state().pools().contains_key(&name) {
+            return Err(ControlError::PoolNotFound { name }.into());
+        }
+        report.volumes.retain(|volume| volume.pool.as_ref() == Some(&name));
+    }
+    report
+        .volumes
+        .sort_by(|first, second| sort.compute_value(second).total_cmp(&sort.compute_value(first)));
+    report.volumes.truncate(top.map_or(usize::MAX, |count| count as usize));
     options.output.print_report(&report, format_report)
 }
 
@@ -52,6 +93,7 @@ fn format_report(report: &UsageReport) -> String {
         "WRITTEN",
         "LATENCY",
         "QUEUED",
+        "GATEWAY",
     ];
     let format_time = |seconds: Option<f64>| {
         seconds.map_or("-".into(), |seconds| format!("{:.1} ms", seconds * 1e3))
@@ -80,9 +122,10 @@ fn format_report(report: &UsageReport) -> String {
             format_bandwidth(volume.written_bytes_per_second),
             format_time(volume.latency_seconds),
             format_time(volume.queued_seconds),
+            if volume.gateways.is_empty() { "-".into() } else { volume.gateways.join(",") },
         ];
         if !report.is_measured {
-            row[2..].fill("unknown".into());
+            row[2..header.len() - 1].fill("unknown".into());
         }
         row
     });

@@ -4,25 +4,21 @@ mod attachment;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Subcommand};
+use qblock_api::report::VolumeReport;
 use qblock_client::ClientConfig;
 use qblock_client::admin::Admin;
 use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
-use qblock_protocol::{
-    AttachEpoch, ClusterState, MAX_VOLUME_BYTES, VolumeEntry, VolumeId, compute_device_bytes,
-};
 use serde::Serialize;
 
-use self::attachment::AccessReport;
 pub(super) use self::attachment::describe_locks;
 use super::GlobalOptions;
-use super::snapshot::SnapshotName;
 use super::usage::{UsageArguments, print_usage};
 use crate::export_uri::{ServerUri, find_server, wait_for_local_server};
 use crate::image::{
     ExportOptions, ImportOptions, create_progress_bar, export_volume, import_volume,
 };
 use crate::output::{format_fields, format_list, format_table};
-use crate::units::{format_size, parse_count, parse_name, parse_size, parse_switch};
+use crate::units::{SnapshotName, format_size, parse_count, parse_name, parse_size, parse_switch};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -113,9 +109,12 @@ pub enum Command {
         /// Let several gateways write in turn, instead of refusing all but the first
         #[arg(long)]
         multi_attach: bool,
-        /// Pool whose quota the volume's blocks count against
+        /// Pool whose quota the volume's blocks count against [default: the parent's]
         #[arg(long, value_parser = parse_name)]
         pool: Option<String>,
+        /// Keep the clone out of every pool
+        #[arg(long, conflicts_with = "pool")]
+        no_pool: bool,
     },
     /// Copy a clone's inherited blocks while it is in use, so that its parent can be deleted
     Flatten {
@@ -195,14 +194,11 @@ impl Command {
                 }
                 format!("Changed volume {name:?}.")
             }
-            Self::Clone { source, new_name, multi_attach, pool } => {
-                let command = VolumeCommand::Clone {
-                    snapshot_name: source.snapshot.clone(),
-                    clone_name: new_name.clone(),
-                    is_multi_attach: multi_attach,
-                };
-                let command = AdminCommand::Volume { name: source.volume.clone(), command };
-                admin.run_command_in_pool(command, pool).await?;
+            Self::Clone { source, new_name, multi_attach, pool, no_pool } => {
+                let pool = (no_pool || pool.is_some()).then_some(pool);
+                admin
+                    .clone_snapshot(&source.volume, &source.snapshot, &new_name, multi_attach, pool)
+                    .await?;
                 format!("Created volume {new_name:?} as a clone of {source}.")
             }
             Self::Flatten { name } => flatten_volume(&admin, &name).await?,
@@ -253,86 +249,22 @@ struct UriReport {
 }
 
 #[derive(Serialize)]
-struct VolumeReport {
-    name: String,
+struct LocalVolumeReport {
+    #[serde(flatten)]
+    volume: VolumeReport,
     /// At this machine's gateway. Only `volume info` sets it.
     uri: Option<String>,
-    volume_id: VolumeId,
-    /// `None` while an import from a pipe has yet to learn it.
-    size_bytes: Option<u64>,
-    multi_attach: bool,
-    /// Whether an import is unfinished.
-    incomplete: bool,
-    /// Whether a deletion has begun, and no two members of a group have stored it yet.
-    deleting: bool,
-    #[serde(flatten)]
-    access: AccessReport,
-    attach_epoch: AttachEpoch,
-    /// `NAME@SNAPSHOT` if the volume is a clone.
-    parent: Option<String>,
-    snapshots: Vec<String>,
-    pool: Option<String>,
-    max_iops: Option<u64>,
-    /// Bytes per second.
-    max_bandwidth: Option<u64>,
-    protected: bool,
-    /// Set if the volume is a replica, which refuses writes.
-    mirror_role: Option<&'static str>,
-}
-
-impl VolumeReport {
-    fn new(state: &ClusterState, volume: &VolumeEntry) -> Self {
-        let parent = volume.parent.and_then(|parent| {
-            let source = state.get_volume(parent.volume_id)?;
-            let mut snapshots = source.snapshots.iter();
-            let snapshot = snapshots.find(|snapshot| snapshot.layer_id == parent.layer_id)?;
-            Some(format!("{}@{}", source.name, snapshot.name))
-        });
-        Self {
-            name: volume.name.clone(),
-            uri: None,
-            volume_id: volume.volume_id,
-            size_bytes: (!volume.is_incomplete || volume.size_bytes != MAX_VOLUME_BYTES)
-                .then_some(compute_device_bytes(volume.size_bytes)),
-            multi_attach: volume.is_multi_attach,
-            incomplete: volume.is_incomplete,
-            deleting: volume.is_deleting(),
-            access: AccessReport::new(volume),
-            attach_epoch: volume.attach_epoch,
-            parent,
-            snapshots: volume
-                .iter_listed_snapshots()
-                .map(|snapshot| snapshot.name.clone())
-                .collect(),
-            pool: volume.pool.clone(),
-            max_iops: volume.limits.max_iops,
-            max_bandwidth: volume.limits.max_bandwidth,
-            protected: volume.is_protected,
-            mirror_role: volume.replica.map(|replica| replica.role.get_name()),
-        }
-    }
-
-    fn describe_state(&self) -> String {
-        match self {
-            Self { deleting: true, .. } => "being deleted".into(),
-            Self { incomplete: true, .. } => "import unfinished".into(),
-            Self { mirror_role: Some(role), .. } => format!("replica, {role}"),
-            _ => self.access.describe_state(),
-        }
-    }
-
-    fn describe_parent(&self) -> String {
-        self.parent.as_deref().unwrap_or("-").into()
-    }
 }
 
 async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()> {
     let state = admin.fetch_state().await?;
-    let volumes = state.iter_volumes().filter(|volume| volume.trash.is_none());
-    let mut volumes: Vec<_> = volumes.map(|volume| VolumeReport::new(&state, volume)).collect();
-    volumes.sort_by(|first, second| first.name.cmp(&second.name));
+    let mut entries = admin.list_cached_volumes();
+    entries.sort_by(|first, second| first.name.cmp(&second.name));
+    let create_report =
+        |entry| LocalVolumeReport { volume: VolumeReport::new(&state, entry), uri: None };
+    let volumes = Vec::from_iter(entries.iter().map(|entry| create_report(entry)));
     options.output.print_report(&volumes, |volumes| {
-        let rows = volumes.iter().map(|volume| {
+        let rows = volumes.iter().map(|LocalVolumeReport { volume, .. }| {
             [
                 volume.name.clone(),
                 volume.size_bytes.map_or("unknown".into(), format_size),
@@ -348,27 +280,30 @@ async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()>
 
 async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -> Result<()> {
     let (volume, server) = tokio::join!(admin.fetch_volume(name), find_server(admin, None));
-    let mut report = VolumeReport::new(&admin.cluster().state(), &*volume?);
-    report.uri = server.map(|server| server.format_export(&report.name));
+    let volume = VolumeReport::new(&admin.cluster().state(), &*volume?);
+    let uri = server.map(|server| server.format_export(&volume.name));
     let format_exact_size =
         |size_bytes| format!("{} ({size_bytes} bytes)", format_size(size_bytes));
     let format_bandwidth = |bytes| format!("{}/s", format_size(bytes));
-    options.output.print_report(&report, |volume| {
-        format_fields([
-            ("Name", volume.name.clone()),
-            ("Identifier", volume.volume_id.to_string()),
-            ("URI", volume.uri.clone().unwrap_or("-".into())),
-            ("Size", volume.size_bytes.map_or("unknown".into(), format_exact_size)),
-            ("State", volume.describe_state()),
-            ("Attachments", volume.access.describe_attachments()),
-            ("Claims", volume.access.describe_claims()),
-            ("Multi-attach", volume.multi_attach.to_string()),
-            ("Protected", volume.protected.to_string()),
-            ("Parent", volume.describe_parent()),
-            ("Snapshots", format_list(&volume.snapshots)),
-            ("Pool", volume.pool.clone().unwrap_or("-".into())),
-            ("Max IOPS", volume.max_iops.map_or("-".into(), |count| count.to_string())),
-            ("Max bandwidth", volume.max_bandwidth.map_or("-".into(), format_bandwidth)),
-        ])
-    })
+    options.output.print_report(
+        &LocalVolumeReport { volume, uri },
+        |LocalVolumeReport { volume, uri }| {
+            format_fields([
+                ("Name", volume.name.clone()),
+                ("Identifier", volume.volume_id.to_string()),
+                ("URI", uri.clone().unwrap_or("-".into())),
+                ("Size", volume.size_bytes.map_or("unknown".into(), format_exact_size)),
+                ("State", volume.describe_state()),
+                ("Attachments", volume.access.describe_attachments()),
+                ("Claims", volume.access.describe_claims()),
+                ("Multi-attach", volume.multi_attach.to_string()),
+                ("Protected", volume.protected.to_string()),
+                ("Parent", volume.describe_parent()),
+                ("Snapshots", format_list(&volume.snapshots)),
+                ("Pool", volume.pool.clone().unwrap_or("-".into())),
+                ("Max IOPS", volume.max_iops.map_or("-".into(), |count| count.to_string())),
+                ("Max bandwidth", volume.max_bandwidth.map_or("-".into(), format_bandwidth)),
+            ])
+        },
+    )
 }

@@ -35,6 +35,7 @@ pub struct ExportOptions {
 
 /// Returns the confirmation for the user, unless the image may have gone to standard output.
 pub async fn export_volume(admin: &Admin, options: ExportOptions) -> Result<Option<String>> {
+    admin.record_export(&options.name).await?;
     let config = ClientConfig { kind: ClientKind::ReadOnly, ..ClientConfig::default() };
     let client = Client::new(admin.cluster().clone(), config);
     let result = export_image(admin, &client, options).await;

@@ -53,8 +53,9 @@ fn protects_volume_of_reading_guest_and_locks_its_gateway_across_restart() {
     let read_log =
         |index| fs::read_to_string(cluster.path().join(format!("controller-{index}/log")));
     let logs = String::from_iter((0..3).map(|index| read_log(index).unwrap()));
-    let is_logged =
-        |line: &str| line.contains("Rename") && line.contains("certificate_name=\"admin\"");
+    let is_logged = |line: &str| {
+        line.contains(r#""action":"volume.rename""#) && line.contains(r#""name":"admin""#)
+    };
     assert!(logs.lines().any(is_logged), "logs={logs}");
 }
 

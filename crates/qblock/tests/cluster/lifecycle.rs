@@ -48,7 +48,7 @@ fn keeps_data_across_down_and_up_with_a_paused_node() {
     cluster.create_volume("disk", "16MiB").write_all(MIB, &data);
     cluster.send_signal("node-1", Signal::STOP);
 
-    assert!(cluster.run("cluster down").contains("Stopped 8 processes"));
+    assert!(cluster.run("cluster down").contains("Stopped 10 processes"));
     assert!(cluster.run("cluster down").contains("Stopped 0 processes"));
     cluster.assert_fails("status", "qblock cluster up");
     cluster.run("cluster up --detach");

@@ -4,6 +4,7 @@
 
 mod access;
 mod administration;
+mod api;
 mod attachments;
 mod availability;
 mod backup;
@@ -25,6 +26,7 @@ mod lifecycle;
 mod losses;
 mod monitoring;
 mod node_failures;
+mod operators;
 mod protection;
 mod qemu_guest;
 mod real_clients;

@@ -11,19 +11,25 @@ use crate::support::{MIB, TestCluster, VerifiedVolume, wait_until};
 const STORAGE_NAMES: [&str; 6] =
     ["controller-0", "node-0", "controller-1", "node-1", "controller-2", "node-2"];
 const BUILD_VARIABLE: &str = "QBLOCK_TEST_NEXT_BUILD";
-/// Each machine has one process, named as that. Its package is the next build while `NAME.next` exists.
+/// Each machine is named as its process, and that of the monitor also runs the API and the scheduler. Its package is the next build while `NAME.next` exists.
 const MACHINE_FUNCTIONS: &str = r#"
 storage_hosts="controller-0 node-0 controller-1 node-1 controller-2 node-2" hypervisors=gateway-0
 qblock() { QBLOCK_TEST_NEXT_BUILD=$PWD/${machine-monitor-0}.next "$QBLOCK" "$@"; }
 ssh() { (machine=$1; shift; eval "$*"); }
+restart() {
+  kill "$(cat "cluster/$1/pid")"
+  flock "cluster/$1/pid" true
+  qblock cluster start-process "$1"
+}
 systemctl() {
   local name=${machine-monitor-0}
   case "$name $*" in
     "gateway-0 reload qblock-gateway") kill -HUP "$(cat "cluster/$name/pid")" ;;
-    node-*" try-restart "*qblock-node@* | controller-*" try-restart "*qblock-controller* | "monitor-0 try-restart "*qblock-monitor*)
-      kill "$(cat "cluster/$name/pid")"
-      flock "cluster/$name/pid" true
-      qblock cluster start-process "$name" ;;
+    node-*" try-restart "*qblock-node@* | controller-*" try-restart "*qblock-controller*) restart "$name" ;;
+    "monitor-0 try-restart "*)
+      for noun in monitor api scheduler; do
+        if [[ $* == *qblock-$noun* ]]; then restart $noun-0; fi
+      done ;;
     *) false ;;
   esac
 }
@@ -88,8 +94,11 @@ fn fails_no_request_during_partial_upgrade_rollback_and_finalization() {
     let output = wait_until(|| cluster.run("upgrade status"), |text| !text.contains("unknown"));
     assert!(output.contains("The cluster version is 4"), "{output}");
     assert!(cluster.run("upgrade finalize --yes").contains("Nothing to finalize"));
-    install_build(&cluster, "monitor-0", true);
-    ["gateway-0", "monitor-0"].iter().for_each(|name| restart_process(&cluster, name));
+    restart_process(&cluster, "gateway-0");
+    for name in ["monitor-0", "api-0", "scheduler-0"] {
+        install_build(&cluster, name, true);
+        restart_process(&cluster, name);
+    }
     let mut volume = VerifiedVolume::create(&cluster, "disk", 8);
 
     volume.run_load(|progress| {

@@ -23,6 +23,7 @@ use qblock_protocol::{
 };
 use serde::Serialize;
 use tokio::time::timeout;
+use utoipa::ToSchema;
 
 pub use self::catalog::CatalogSize;
 use self::filesystems::divide_shared_filesystems;
@@ -115,7 +116,7 @@ pub struct Status {
     overdue_node_ids: BTreeSet<NodeId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     Up,

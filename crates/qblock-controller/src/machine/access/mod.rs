@@ -1,6 +1,7 @@
 //! Who may write to a volume: attachments, claims and transfers (W1 to W6, W9).
 
 mod commands;
+mod destination;
 mod names;
 mod reports;
 mod survey;

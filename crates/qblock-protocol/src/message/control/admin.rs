@@ -11,7 +11,7 @@ use crate::{AttachEpoch, AttachmentId, Holder, NodeEntry, Role, StateUpdate, Vol
 
 /// Runs `command` at most once. A repetition gets the first result.
 ///
-/// A gateway may only attach a volume to itself, and transfer it from itself.
+/// A gateway may only attach a volume to itself, and transfer it from or to itself.
 ///
 /// A command that needs a volume's holder waits for it like `AttachWriter`. One that records a deletion
 /// intent waits briefly for its completion; the reply's entry shows whether an intent remains.
@@ -20,7 +20,7 @@ pub struct Administer {
     /// Random value, new for each command and the same in each repetition.
     pub request_id: u64,
     pub command: AdminCommand,
-    /// Pool of the volume that `command` creates.
+    /// Pool of the volume that `command` creates. A clone is otherwise in its parent's.
     pub pool: Option<String>,
     /// A volume and an attach epoch of it that a majority of every group has stored.
     pub stored_fence: Option<(VolumeId, AttachEpoch)>,
@@ -267,6 +267,16 @@ pub enum VolumeCommand {
     /// Makes the gateways close the connections that were opened before the latest `Resize`, so that their
     /// clients reconnect and learn the size. Returns once the responsive gateways know that.
     RequestReconnection,
+    /// Like `Transfer`, from wherever the guest of `attachment_id`, or else of the bare name, runs.
+    RequestTransfer {
+        gateway_name: String,
+        attachment_id: Option<AttachmentId>,
+    },
+    /// Withdraws that guest's pending transfer to `gateway_name`, if its source has a connection.
+    DeclineTransfer {
+        gateway_name: String,
+        attachment_id: Option<AttachmentId>,
+    },
 }
 
 impl VolumeCommand {

@@ -132,6 +132,29 @@ pub enum ControlError {
     ScheduleExists { name: String, pool_name: String },
     #[error("no schedule is named {name:?}; see `qblock schedule list`")]
     ScheduleNotFound { name: String },
+    /// The caller's role, or an operator's pools, exclude the request.
+    #[error("{0}")]
+    NotAuthorized(String),
+    #[error(
+        "nothing was changed, because the name {name:?} or its snapshot's was reused meanwhile"
+    )]
+    TargetReplaced { name: String },
+    #[error("pool {name:?} already exists")]
+    PoolExists { name: String },
+    #[error(
+        "pool {name:?} still has volume {volume_name:?}; delete its volumes, or move them with \
+         `qblock volume set`"
+    )]
+    PoolInUse { name: String, volume_name: String },
+    /// The catalog has no space for a further volume or snapshot.
+    #[error("{0}")]
+    CatalogFull(String),
+}
+
+impl ControlError {
+    pub fn is_denial(&self) -> bool {
+        matches!(self, Self::PermissionDenied { .. } | Self::NotAuthorized(_))
+    }
 }
 
 /// Why one replica set change did not start.

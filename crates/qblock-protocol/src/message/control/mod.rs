@@ -4,6 +4,7 @@
 
 mod admin;
 mod attachment;
+mod caller;
 mod claims;
 mod error;
 mod group;
@@ -27,6 +28,10 @@ pub use self::admin::{
 pub use self::attachment::{
     AttachReply, DeclineRelease, Detach, FenceSilentHolder, HolderAction, HolderRequest,
     OpenTarget, OpenTargets, PollReply, PollSession, RenewAttachment, RenewSession,
+};
+pub use self::caller::{
+    AdministerWithOptions, Caller, ClientAction, CommandOptions, DelegateAnnouncementCheck,
+    DelegateFence, DelegatePush, RecordAction, TargetIdentity,
 };
 pub use self::claims::{
     AttachWriter, ClaimChange, ClaimStatus, Connections, ReportClaims, ReportConnections,
@@ -55,13 +60,13 @@ use super::session::LeaderReply;
 use crate::{Revision, SignedUpdate, StateUpdate, define_methods};
 
 define_methods! {
-    100: FetchLatestState => ControlReply<SignedUpdate>, [Admin, Node, Gateway, Monitor];
-    101: ListControllers => ControllerList, [Admin, Controller, Node, Gateway, Monitor];
+    100: FetchLatestState => ControlReply<SignedUpdate>, [Admin, Controller, Node, Gateway, Monitor, Operator];
+    101: ListControllers => ControllerList, [Admin, Controller, Node, Gateway, Monitor, Operator];
     102: GetStatus => ControlReply<ClusterStatus>, [Admin, Controller, Gateway, Monitor];
     103: Administer => ControlReply<AdminReply>, [Admin, Gateway];
     104: ReportProcess => ControlReply<ControllerList>, [Admin, Controller, Node, Gateway, Monitor];
     105: ListProcesses => ControlReply<Vec<ProcessStatus>>, [Admin, Monitor];
-    106: ListPools => ControlReply<Vec<PoolStatus>>, [Admin, Monitor];
+    106: ListPools => ControlReply<Vec<PoolStatus>>, [Admin, Monitor, Operator];
     107: ProbeControllerDisk => bool, [Admin];
     108: GetRateWindow => ControlReply<Option<u64>>, [Admin, Monitor];
 
@@ -90,6 +95,12 @@ define_methods! {
     141: RestoreState => ControlReply<()>, [Admin];
     142: RemoveController => ControlReply<()>, [Admin];
     143: BeginRebuild => ControlReply<Revision>, [Admin];
+
+    400: AdministerWithOptions => ControlReply<AdminReply>, [Admin, Operator];
+    401: RecordAction => ControlReply<()>, [Admin, Gateway, Monitor, Operator];
+    402: DelegatePush => ControlReply<bool>, [Operator];
+    403: DelegateFence => ControlReply<Vec<String>>, [Operator];
+    404: DelegateAnnouncementCheck => ControlReply<BTreeSet<String>>, [Operator];
 }
 
 /// Longest time for which the leader lets a request wait for another process, excluding the time
@@ -100,7 +111,8 @@ pub const MAX_CONTROL_WAIT: Duration = Duration::from_secs(1);
 /// Reply of a leader-only method that can be refused.
 pub type ControlReply<T> = LeaderReply<Result<T, ControlError>>;
 
-/// Like `FetchState`, but the reply includes every command that completed before the call.
+/// Like `FetchState`, but the reply includes every command that completed before the call. An operator
+/// gets only its pools, and no signature.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchLatestState {
     pub known_revision: Revision,

@@ -1,5 +1,6 @@
 //! A Linux guest that writes and verifies files on a clone while the cluster changes beneath it.
 
+mod libvirt;
 mod machine;
 mod online_changes;
 mod ownership;

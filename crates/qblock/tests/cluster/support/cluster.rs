@@ -182,7 +182,7 @@ impl TestCluster {
 
     pub fn list_processes(&self) -> Vec<LocalProcess> {
         let Ok(launcher) = LocalCluster::open(self.path()) else { return Vec::new() };
-        let roles = [Role::Gateway, Role::Controller, Role::Node, Role::Monitor];
+        let roles = [Role::Gateway, Role::Controller, Role::Node, Role::Monitor, Role::Admin];
         roles.into_iter().flat_map(|role| launcher.list_processes(role).unwrap()).collect()
     }
 }

@@ -65,6 +65,19 @@ impl CommandRunner {
         serde_json::from_str(&self.run(&format!("{arguments} --json"))).unwrap()
     }
 
+    /// Asserts that the command fails with `--json`, and returns the code in its last line of standard error.
+    #[track_caller]
+    pub fn read_error_code(&self, arguments: &str) -> String {
+        let output = self.create_command(arguments).arg("--json").output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            matches!(output.status.code(), Some(1 | 2)),
+            "`qblock {arguments}` gave {output:?}"
+        );
+        let failure: Value = serde_json::from_str(stderr.lines().last().unwrap()).unwrap();
+        failure["error"]["code"].as_str().unwrap().into()
+    }
+
     /// Asserts that the command reports an error that contains `expected_text`, without crashing.
     #[track_caller]
     pub fn assert_fails(&self, arguments: &str, expected_text: &str) {

@@ -3,6 +3,7 @@
 mod browser;
 mod cluster;
 mod command;
+mod http;
 mod load;
 mod shell;
 mod space;
@@ -20,6 +21,7 @@ use tempfile::TempDir;
 pub use self::browser::{Browser, ENTER_KEY, TAB_KEY};
 pub use self::cluster::TestCluster;
 pub use self::command::{CommandRunner, EXECUTABLE};
+pub use self::http::ApiClient;
 pub use self::load::VerifiedVolume;
 pub use self::shell::KillOnDrop;
 pub use self::space::sum_node_field;

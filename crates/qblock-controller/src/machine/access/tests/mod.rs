@@ -444,6 +444,46 @@ fn keeps_transfer_of_id_until_hand_over_withdrawal_or_revocation() {
 }
 
 #[test]
+fn starts_requested_transfer_from_gateway_that_runs_guest() {
+    assert_states(
+        "attach a; open-id a; write a; request-transfer b; ",
+        &[
+            ("open-id b; write b", "id:b holder:b"),
+            ("close a; request-transfer b", "id:a a>b holder:a"),
+            // The guest has written nothing on `b`.
+            ("open-id b; close a; request-transfer a", "id:b b>a"),
+            ("close a; restart b; request-transfer a", "id:b b>a"),
+            ("open-id b; close a; request-transfer c", "id:b b>c"),
+            // It has never arrived there.
+            ("open-id b; close b; request-transfer c", "id:a a>c holder:a"),
+            ("open-id b; request-transfer c !AmbiguousSource", "id:a a>b holder:a"),
+            ("force-detach; request-transfer c !AttachmentRevoked", ""),
+        ],
+    );
+    assert_states(
+        "open a; write a; ",
+        &[("request-transfer b; open b; write b", "a:standby b:writer holder:b")],
+    );
+}
+
+#[test]
+fn withdraws_declined_transfer_only_while_source_has_connection() {
+    assert_states(
+        "attach a; open-id a; write a; request-transfer b; open-id b; ",
+        &[
+            ("decline-transfer b; write b !OtherGateway", "id:a holder:a"),
+            ("close a; close b; decline-transfer b; open-id b; write b", "id:b holder:b"),
+            ("decline-transfer a; decline-transfer c", "id:a a>b holder:a"),
+            ("write b; decline-transfer b", "id:b holder:b"),
+        ],
+    );
+    assert_states(
+        "open a; write a; request-transfer b; open b; ",
+        &[("close b; decline-transfer b", "a:writer holder:a")],
+    );
+}
+
+#[test]
 fn dates_grant_by_transfer_so_that_older_connections_are_outdated() {
     for steps in ["attach a; open-id b; transfer b", "open a; write a; open b; transfer b"] {
         let transfer = Scenario::run(false, steps).get_volume().transfer.unwrap();

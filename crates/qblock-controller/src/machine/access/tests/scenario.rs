@@ -96,6 +96,14 @@ impl Scenario {
                 gateway_name: name.into(),
                 source_name: get_name(1).filter(|_| words.len() == 3),
             },
+            ["request-transfer", name] => VolumeCommand::RequestTransfer {
+                gateway_name: name.into(),
+                attachment_id: self.attachment_id,
+            },
+            ["decline-transfer", name] => VolumeCommand::DeclineTransfer {
+                gateway_name: name.into(),
+                attachment_id: self.attachment_id,
+            },
             ["revert" | "force-revert"] => {
                 VolumeCommand::Revert { snapshot_name: "base".into(), is_forced }
             }
@@ -297,7 +305,12 @@ impl Scenario {
         loop {
             let request =
                 Administer { stored_fence, ..Administer::new(self.allocate_id(), command.clone()) };
-            let request = AdminRequest { request, unix_seconds: 0, survey: self.survey_clients() };
+            let request = AdminRequest {
+                request,
+                options: Default::default(),
+                unix_seconds: 0,
+                survey: self.survey_clients(),
+            };
             match self.machine.apply_admin_request(request)? {
                 Output::FenceRequired(volume_id) => {
                     stored_fence = Some((volume_id, AttachEpoch::MAX))
