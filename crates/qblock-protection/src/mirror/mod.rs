@@ -2,6 +2,7 @@
 //!
 //! It keeps no state. Each cycle compares the two catalogs, so it can be killed at any step.
 
+mod names;
 mod plan;
 mod volume;
 
@@ -112,6 +113,9 @@ impl Cycle<'_> {
         }
         let tasks = self.list_tasks();
         let (mut errors, mut volume_count) = (Vec::new(), 0);
+        for &volume_id in tasks.keys() {
+            errors.extend(self.assign_name(volume_id).await.err());
+        }
         // A parent precedes its clones.
         for ancestor_count in BTreeSet::from_iter(tasks.values().map(|task| task.ancestor_count)) {
             let tasks = tasks.iter().filter(|(_, task)| task.ancestor_count == ancestor_count);
@@ -121,17 +125,15 @@ impl Cycle<'_> {
             while let Some(result) = copies.next().await {
                 match result {
                     Ok(is_copied) => volume_count += usize::from(is_copied),
-                    Err(error) => {
-                        tracing::warn!("{error:#}");
-                        errors.push(format!("{error:#}"));
-                    }
+                    Err(error) => errors.push(error),
                 }
             }
         }
         self.mark_orphans().await?;
-        let error_count = errors.len();
-        errors.truncate(MAX_QUOTED_ERRORS);
-        ensure!(error_count == 0, "{error_count} volume(s) failed: {}", errors.join("; "));
+        let messages = Vec::from_iter(errors.iter().map(|error| format!("{error:#}")));
+        let (quoted, others) = messages.split_at(messages.len().min(MAX_QUOTED_ERRORS));
+        others.iter().for_each(|message| tracing::warn!("{message}"));
+        ensure!(errors.is_empty(), "{} step(s) failed: {}", errors.len(), quoted.join("; "));
         Ok(volume_count)
     }
 

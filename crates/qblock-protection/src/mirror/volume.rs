@@ -18,9 +18,6 @@ use crate::site::{Site, find_snapshot_content, is_present};
 use crate::source::SnapshotSource;
 use crate::target::{Destination, MirrorStep, SnapshotTarget, create_divergence_error};
 
-/// Leaves space for a suffix within the limit of a volume's name.
-const MAX_RENAMED_BYTES: usize = 112;
-
 impl Cycle<'_> {
     /// Returns whether the target has received a new mirror snapshot.
     pub(super) async fn run_task(&self, volume_id: VolumeId, task: &Task) -> Result<bool> {
@@ -93,7 +90,10 @@ impl Cycle<'_> {
     }
 
     async fn copy_snapshot(&self, volume_id: VolumeId, layer_id: LayerId) -> Result<()> {
-        if !self.free_names(volume_id, layer_id).await? {
+        if let Some(pool_name) = &self.source.get_volume(volume_id)?.pool {
+            self.create_pool(pool_name).await?;
+        }
+        if !self.free_snapshot_name(volume_id, layer_id).await? {
             return Ok(());
         }
         let (source, target) = self.get_entries(volume_id)?;
@@ -138,16 +138,11 @@ impl Cycle<'_> {
         Ok(())
     }
 
-    /// Prepares the target for the snapshot at `layer_id`. Returns `false` if a snapshot that must stay has
-    /// its name.
-    async fn free_names(&self, volume_id: VolumeId, layer_id: LayerId) -> Result<bool> {
+    /// Deletes the replica's outdated snapshot that has the name of the source's at `layer_id`. Returns `false`
+    /// if that must stay.
+    async fn free_snapshot_name(&self, volume_id: VolumeId, layer_id: LayerId) -> Result<bool> {
         let (source, target) = self.get_entries(volume_id)?;
-        let Some(target) = target else {
-            if let Some(pool_name) = &source.pool {
-                self.create_pool(pool_name).await?;
-            }
-            return self.free_volume_name(&source.name).await.map(|()| true);
-        };
+        let Some(target) = target else { return Ok(true) };
         let snapshot = source.find_layer_snapshot(layer_id).context("the snapshot was deleted")?;
         let Some(other) = target.find_snapshot(&snapshot.name) else { return Ok(true) };
         if Pair::new(&source, Some(&target), self.link_id).is_copy_of_deleted(other) {
@@ -164,23 +159,6 @@ impl Cycle<'_> {
             );
         }
         Ok(is_free)
-    }
-
-    /// Renames the replica of a renamed or deleted volume that has `name`.
-    async fn free_volume_name(&self, name: &str) -> Result<()> {
-        let Some(other) = self.target.get_state().find_volume(name).cloned() else { return Ok(()) };
-        ensure!(
-            other.replica.is_some_and(|replica| replica.link_id == self.link_id),
-            "this site has an unrelated volume of that name; rename or delete it"
-        );
-        let prefix = &name[..name.floor_char_boundary(MAX_RENAMED_BYTES)];
-        self.rename_replica(&other, format!("{prefix}.old-{}", other.volume_id)).await
-    }
-
-    async fn rename_replica(&self, replica: &VolumeEntry, new_name: String) -> Result<()> {
-        // No gateway can be writing to a replica.
-        let command = VolumeCommand::ForceRename { new_name };
-        Ok(self.target.admin.change_volume(&replica.name, command).await?)
     }
 
     /// Returns `None` if `source` has no parent, or a loss has changed the parent or its copy.
@@ -220,12 +198,6 @@ impl Cycle<'_> {
             let command = ProtectionCommand::SetProtected { is_protected: true };
             admin.run_protection_command(target.volume_id, command).await?;
         }
-        if source.name != target.name {
-            self.free_volume_name(&source.name).await?;
-            // Another task can have renamed it meanwhile.
-            self.rename_replica(&*self.target.get_volume(target.volume_id)?, source.name.clone())
-                .await?;
-        }
         Ok(())
     }
 
@@ -242,7 +214,8 @@ impl Cycle<'_> {
         Ok(())
     }
 
-    fn get_entries(
+    /// Returns the cached entries of the source's `volume_id` and of its replica.
+    pub(super) fn get_entries(
         &self,
         volume_id: VolumeId,
     ) -> Result<(Arc<VolumeEntry>, Option<Arc<VolumeEntry>>)> {

@@ -90,10 +90,15 @@ fn follows_clones_snapshots_revert_rename_and_reused_names() {
     assert_eq!(run_cycle(first, second), 0);
     assert_eq!(list_snapshot_names(first, "a").len(), 2);
     assert_eq!(list_snapshot_names(first, "a"), list_snapshot_names(second, "a"));
+    for names in ["c temporary", "renamed c", "temporary renamed"] {
+        first.run(&format!("volume rename {names}"));
+    }
     // The next cycle would delete this snapshot.
     first.run(&format!("volume clone a@{} d --pool show", list_snapshot_names(first, "a")[0]));
     assert_eq!(run_cycle(first, second), 0);
-    assert_same_image((first, "d"), (second, "d"));
+    for name in ["c", "renamed", "d"] {
+        assert_same_image((first, name), (second, name));
+    }
 }
 
 #[test]
