@@ -138,3 +138,56 @@ fn refuses_quota_below_size_to_which_files_can_shrink() {
 
     cluster.run("node set-quota node-0 64MiB");
 }
+
+#[test]
+fn sorts_and_limits_usage_by_size_rate_and_pool() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    cluster.run("pool create show");
+    let [large, busy] = ["large", "busy"].map(|name| cluster.create_volume(name, "16MiB"));
+    cluster.run("volume set busy --pool show");
+    let list_volumes = |options: &str| {
+        let report = cluster.run_json(&format!("volume usage {options}"));
+        let volumes = report["volumes"].as_array().unwrap().iter();
+        String::from_iter(volumes.map(|volume| format!("{}{}", volume["name"], volume["gateways"])))
+    };
+
+    for (options, expected) in [
+        ("--top 2", r#""large"["gateway-0"]"busy"["gateway-0"]"#),
+        ("--top 1 --sort iops", r#""busy"["gateway-0"]"#),
+        ("--top 1 --sort bandwidth", r#""large"["gateway-0"]"#),
+        ("--pool show", r#""busy"["gateway-0"]"#),
+    ] {
+        // The rates cover the last minute.
+        let write_and_list = || {
+            large.write_all(0, &generate_data(1, 2 * MIB));
+            (0..50).for_each(|seed| busy.write_all(0, &generate_data(seed, 4096)));
+            list_volumes(options)
+        };
+        wait_until(write_and_list, |volumes| volumes == expected);
+    }
+    assert_eq!(cluster.read_error_code("volume usage --pool none"), "not_found");
+}
+
+#[test]
+fn drains_every_node_of_host_and_no_other() {
+    let cluster = TestCluster::start("--nodes 4 --quota 64MiB --groups 8");
+    let node = cluster.open_launcher().create_node(None, Some("rack-0")).unwrap();
+    let mut config = node.read_config().unwrap();
+    config.insert("host".into(), "node-0".into());
+    node.write_config(&config).unwrap();
+    cluster.start_process("node-4");
+    wait_until(|| cluster.run_json("node list"), |nodes| nodes[4]["state"] == "up");
+    let list_draining_names = || {
+        let nodes = cluster.run_json("node list");
+        let nodes = nodes.as_array().unwrap().iter();
+        let nodes = nodes.filter(|node| node["state"].as_str().unwrap().starts_with("drain"));
+        Vec::from_iter(nodes.map(|node| node["name"].as_str().unwrap().to_owned()))
+    };
+
+    cluster.run("node drain --host NODE-0");
+
+    assert_eq!(list_draining_names(), ["node-0", "node-4"]);
+    cluster.run("node cancel-drain --host node-0");
+    assert_eq!(list_draining_names(), [""; 0]);
+    cluster.assert_fails("node drain --host none", "no node is in host");
+}
