@@ -4,7 +4,7 @@ use super::machine::prepare_guest;
 use crate::support::TestCluster;
 
 #[test]
-#[ignore = "requires root on Debian with libvirt-daemon-system, qemu-system-x86 and jq"]
+#[ignore = "requires root on Debian with libvirt-daemon, libvirt-clients and jq"]
 fn migrates_libvirt_guest_there_and_back_after_aborted_attempt() {
     let guest_directory = prepare_guest();
     let cluster = TestCluster::start("--nodes 3 --quota 128MiB --gateways 2");
