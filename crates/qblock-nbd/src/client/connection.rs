@@ -15,6 +15,10 @@ use crate::Socket;
 use crate::transport::{OutputQueue, poll_input};
 use crate::wire::{RequestHeader, create_protocol_error};
 
+/// The task yields after replies of this size. With many connections on a thread, it would otherwise
+/// receive replies faster than their callers consume them.
+const MAX_BYTES_PER_POLL: usize = 1 << 20;
+
 type ResultSender = oneshot::Sender<Result<Reply, ClientError>>;
 
 pub struct Submission {
@@ -68,10 +72,12 @@ impl Connection {
         }
         // Replies are read while the output is blocked, or both sides could wait for each other.
         let _ = self.output.poll_flush(&mut self.socket, context)?;
-        loop {
+        let mut received_bytes = 0;
+        while received_bytes < MAX_BYTES_PER_POLL {
             let frame_bytes = peek_frame_bytes(&self.input)?;
             if let Some(frame_bytes) = frame_bytes.filter(|&bytes| bytes <= self.input.len()) {
                 let frame = self.input.split_to(frame_bytes).freeze();
+                received_bytes += frame_bytes;
                 self.handle_frame(frame)?;
             } else if ready!(poll_input(&mut self.socket, context, &mut self.input, frame_bytes))?
                 == 0
@@ -80,6 +86,8 @@ impl Connection {
                 return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, message)));
             }
         }
+        context.waker().wake_by_ref();
+        Poll::Pending
     }
 
     fn encode_submissions(&mut self) {
