@@ -26,6 +26,8 @@ const MAX_SHARED_LAG_BYTES: usize = 8 << 20;
 /// Bounds on one volume's part of that.
 const MIN_LAG_SHARE_BYTES: usize = 128 << 10;
 const MAX_LAG_SHARE_BYTES: usize = 2 << 20;
+/// While a connection's third copies cost less, a volume that was idle may queue the largest share.
+const MAX_BURST_LAG_BYTES: usize = 2 * MAX_SHARED_LAG_BYTES;
 /// On a slow node, a volume that has waited this long may use the whole window of the connection.
 const OVERDUE_TIME: Duration = Duration::from_millis(500);
 const MAX_COMPARED_VOLUMES: usize = 64;
@@ -399,7 +401,10 @@ impl<T> Scheduler<T> {
         let ticket = LagTicket(self.last_ticket_id);
         let share_bytes = self.get_lag_share();
         let queue = &mut self.volumes.get_mut(&volume_id)?.queue;
-        let must_wait = queue.add_waiting_write(ticket, cost, share_bytes, now);
+        let is_burst = queue.get_total_lag_cost() <= MAX_LAG_SHARE_BYTES
+            && self.lag_cost <= MAX_BURST_LAG_BYTES
+            && guard!("flow.burst-of-idle-volume");
+        let must_wait = !is_burst && queue.add_waiting_write(ticket, cost, share_bytes, now);
         self.update_volume(volume_id);
         must_wait.then_some(ticket).filter(|_| guard!("flow.bounded-lag"))
     }

@@ -184,6 +184,35 @@ fn delays_write_until_lag_of_its_volume_is_within_limit() {
 }
 
 #[test]
+fn sends_third_copies_of_waiting_write_before_later_required_requests() {
+    let mut connection = Connection::new(1);
+    let tickets =
+        [0, 1, 2, 3].map(|index| connection.submit_third_copy(create_write(1, index, 900 * KIB)));
+    connection.now += MILLISECOND;
+    (4..8).for_each(|index| _ = connection.submit_request(create_write(1, index, PAGE_BYTES)));
+
+    (0..2).for_each(|_| connection.answer_request(MIB));
+
+    assert_eq!(connection.released_tickets, [tickets[3].unwrap()]);
+    assert_eq!(connection.sent_ids, [0, 1, 4]);
+}
+
+#[test]
+fn delays_no_burst_of_idle_volume_until_lag_of_connection_reaches_limit() {
+    let mut connection = Connection::new(1);
+    connection.submit_request(create_write(0, 0, PAGE_BYTES));
+    connection.submit_request(create_write(0, 1, PAGE_BYTES));
+    // This latency reduces each volume's share to its minimum.
+    connection.now += 900 * MILLISECOND;
+    connection.answer_request(MIB);
+
+    let mut must_wait =
+        |volume_index, index| connection.submit_third_copy(create_write(volume_index, index, MIB));
+    assert_eq!([0, 1].map(|index| must_wait(1, index).is_some()), [false, true]);
+    assert_eq!((2..40).find(|&volume_index| must_wait(volume_index, 0).is_some()), Some(15));
+}
+
+#[test]
 fn keeps_copies_for_stalled_node_without_delay_and_skips_them_after_timeout() {
     let mut connection = Connection::new(1);
     connection.submit_request(create_write(1, 0, MIB));

@@ -1,7 +1,8 @@
 //! The requests of one volume that wait for one node, and the limit on their lag.
 //!
 //! A write that has its quorum from the other members leaves a *third copy* here. Requests that a
-//! quorum still needs go first, but one block's writes keep their order.
+//! quorum still needs go first, unless an older write waits for the third copies. One block's writes
+//! keep their order.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -104,8 +105,9 @@ impl<T> VolumeQueue<T> {
 
     /// Removes the request that is sent next.
     pub fn pop_request(&mut self, prefers_oldest: bool) -> Option<QueuedRequest<T>> {
-        let index =
-            if prefers_oldest || !guard!("flow.priority") { 0 } else { self.find_required_index() };
+        let is_in_order =
+            prefers_oldest || self.has_older_waiting_write() || !guard!("flow.priority");
+        let index = if is_in_order { 0 } else { self.find_required_index() };
         let request = self.remove_request(index)?;
         if let Some(allowance) = &mut self.stall_allowance
             && request.quorum_time.is_some()
@@ -114,6 +116,13 @@ impl<T> VolumeQueue<T> {
             *allowance += request.demand.compute_cost() * DRAIN_DIVISOR / (DRAIN_DIVISOR + 1);
         }
         Some(request)
+    }
+
+    /// Returns whether an acknowledgement has waited for third copies longer than any required request.
+    fn has_older_waiting_write(&self) -> bool {
+        self.waiting_writes.front().is_some_and(|write| {
+            self.get_wait_start() == Some(write.start_time) && guard!("flow.oldest-wait-first")
+        })
     }
 
     /// Returns the first required request, or the first write that must precede it.
@@ -197,6 +206,11 @@ impl<T> VolumeQueue<T> {
         }
         self.lag_cost += cost;
         cost
+    }
+
+    /// Returns the cost of all third copies since the volume was last idle on this connection.
+    pub fn get_total_lag_cost(&self) -> usize {
+        self.lag_cost + self.removed_lag_cost
     }
 
     /// Makes `ticket`, whose third copies have `cost`, wait if the lag exceeds `share_bytes`. Returns
