@@ -8,7 +8,7 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use qblock_protocol::BLOCK_BYTES;
 use qblock_protocol::message::control::TargetIdentity;
-use serde::de::DeserializeOwned;
+use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
@@ -86,18 +86,22 @@ fn parse_body<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
         // A derived `Deserialize` would also accept an array.
         let mut object: Option<Map<String, Value>> =
             serde_json::from_slice(if text.is_empty() { b"null" } else { text })?;
-        object.iter_mut().flat_map(Map::values_mut).for_each(convert_whole_number);
+        object.iter_mut().flat_map(Map::values_mut).try_for_each(normalize_number)?;
         serde_json::from_value(object.into())
     };
     parse_text().map_err(|error| create_argument_failure(format_args!("invalid body: {error}")))
 }
 
-/// In JSON Schema, `1e9` and `512.0` are integers too.
-fn convert_whole_number(value: &mut Value) {
-    let is_whole = |number: &f64| number.fract() == 0.0 && (0.0..u64::MAX as f64).contains(number);
-    if let Some(number) = value.as_f64().filter(|number| value.is_f64() && is_whole(number)) {
-        *value = (number as u64).into();
+/// In JSON Schema, `1e9` and `512.0` are integers too. The document's format `int64` is signed.
+fn normalize_number(value: &mut Value) -> serde_json::Result<()> {
+    let Some(number) = value.as_f64().filter(|_| !value.is_i64()) else { return Ok(()) };
+    if number >= i64::MAX as f64 {
+        return Err(de::Error::custom(format_args!("{value} exceeds {}", i64::MAX)));
     }
+    if number.fract() == 0.0 {
+        *value = (number as i64).into();
+    }
+    Ok(())
 }
 
 /// With `#[serde(default)]`, tells a field that is `null` from an absent one.
@@ -192,9 +196,14 @@ mod tests {
     #[test]
     fn refuses_body_that_is_not_such_an_object() {
         let nested = format!(r#"{{"size": {}}}"#, "[".repeat(30_000));
-        for text in
-            ["", "[1]", r#"{"size": 1.5}"#, r#"{"size": -1.0}"#, r#"{"size": 1e20}"#, &nested]
-        {
+        for text in [
+            "",
+            "[1]",
+            r#"{"size": 1.5}"#,
+            r#"{"size": -1.0}"#,
+            r#"{"size": 9223372036854775808}"#,
+            &nested,
+        ] {
             let code = parse_body::<Request>(text.as_bytes()).map_err(|failure| failure.code());
 
             assert_eq!(code, Err(ErrorCode::InvalidArgument), "text={text:.20}");

@@ -161,3 +161,39 @@ pub fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     file.persist(&path)?;
     File::open(directory)?.sync_all()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, SystemTime};
+
+    use qblock_protocol::{ClusterId, Role};
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+
+    use crate::CertificateAuthority;
+
+    #[test]
+    fn reads_exactly_issued_pool_names() {
+        let authority = CertificateAuthority::generate(ClusterId::new(1)).unwrap();
+        let expiry_time = SystemTime::now() + Duration::from_hours(1);
+        let parts = ["a", "A", "%", "%41", ":", ",", " ", "ü", "🎬", "urn:qblock:pool:"];
+        for seed in 0..100 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let pool_count = rng.random_range(0..4);
+            let generate_name = |_| String::from_iter(parts.choose_multiple(&mut rng, 3).copied());
+            let pools = Vec::from_iter((0..pool_count).map(generate_name));
+
+            let credentials = authority
+                .issue_credentials_with_pools(Role::Operator, "a", &pools, expiry_time)
+                .unwrap();
+
+            credentials.verify().unwrap();
+            assert_eq!(
+                credentials.parse_certificate().unwrap().identity.pools,
+                pools,
+                "seed={seed}"
+            );
+        }
+    }
+}

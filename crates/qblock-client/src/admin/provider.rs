@@ -43,6 +43,8 @@ impl AdminProvider {
                 continue;
             }
             admin.cluster.merge_signed_state(signed);
+            // That frees the proofs of deleted volumes.
+            admin.cluster.schedule_proof_renewal();
             return admin.check_cluster_map().map(|()| admin);
         }
     }

@@ -78,7 +78,8 @@ impl Leader {
                     command: VolumeCommand::Revert { is_forced: true, .. }, ..
                 },
             ) => _ = record_once(&|| event.record(Outcome::Partial)),
-            (Output::FenceRequired(_), _) => {}
+            // Otherwise such requests could evict a result whose identifier still counts as recorded.
+            (Output::FenceRequired(_), _) => _ = record_once(&|| ()),
             _ => _ = record_once(&|| event.record(Outcome::Ok)),
         }
         if let Output::Access(change) = &output {

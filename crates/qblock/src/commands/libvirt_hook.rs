@@ -133,6 +133,9 @@ fn find_child<'a, 'input>(node: Node<'a, 'input>, name: &str) -> Option<Node<'a,
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
     use super::list_writable_exports;
 
     #[test]
@@ -160,5 +163,22 @@ mod tests {
 
         let names = Vec::from_iter(exports.iter().map(ToString::to_string));
         assert_eq!(names, ["a&b/5f0c61e2a94b7d38", "bare", "loopback"]);
+    }
+
+    #[test]
+    fn refuses_truncated_definition_and_survives_mutated_one() {
+        let definition = "<domain><devices><disk><source protocol='nbd' name='a/5f0c61e2a94b7d38'>\
+                          <host name='::1'/></source></disk></devices></domain>";
+        assert_eq!(list_writable_exports(definition).unwrap().len(), 1);
+        for seed in 0..2000 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let (start, end) = definition.split_at(rng.random_range(0..definition.len()));
+            assert!(list_writable_exports(start).is_err(), "seed={seed}");
+
+            let mutated = format!("{start}{}{}", rng.random_range('\0'..'\u{100}'), &end[1..]);
+
+            let count = list_writable_exports(&mutated).map_or(0, |exports| exports.len());
+            assert!(count <= 1, "seed={seed}");
+        }
     }
 }

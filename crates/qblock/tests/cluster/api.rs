@@ -1,11 +1,12 @@
 //! The HTTP API on its socket, and the error codes that it shares with the commands.
 
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::{fs, thread};
 
 use serde_json::{Value, json};
 
-use crate::support::{ApiClient, TestCluster, wait_until};
+use crate::support::{ApiClient, TestCluster, generate_loopback_address, wait_until};
 
 #[test]
 fn serves_volumes_snapshots_attachments_pools_schedules_and_trash() {
@@ -114,4 +115,25 @@ fn creates_each_clone_once_while_leader_is_killed() {
     assert_eq!(api.send_request("GET /v1/volumes", 200), volumes);
     let volume_ids = volumes["items"].as_array().unwrap().iter().map(|it| it["volume_id"].as_u64());
     assert_eq!(volume_ids.max(), Some(Some(1 + clone_count as u64)));
+}
+
+#[test]
+#[ignore = "requires openssl"]
+fn presents_certificate_of_other_authority_and_admits_only_those_of_cluster() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --gateways 1");
+    let address = generate_loopback_address();
+    cluster.create_tls_directories(address.ip());
+    let _server =
+        cluster.start_service(&format!("api run --listen {address} --tls-directory server"));
+    wait_until(|| TcpStream::connect(address).is_ok(), |&is_listening| is_listening);
+    let read_status = |options: &str| {
+        cluster.run_script(&format!(
+            "curl -s --noproxy '*' -o /dev/null -w '%{{http_code}}' --cacert ca.pem {options} \
+             https://{address}/v1/volumes || true"
+        ))
+    };
+
+    assert_eq!(read_status("--cert cluster/identity.pem"), "200");
+    assert_eq!(read_status("--cert client/client-cert.pem --key client/client-key.pem"), "000");
+    assert_eq!(read_status(""), "000");
 }

@@ -62,6 +62,19 @@ fn refuses_expired_or_revoked_token_and_revoked_name() {
 }
 
 #[test]
+fn keeps_pools_of_operator_in_renewal() {
+    let (cluster, _authority) = start_cluster_with_authority();
+    let first = cluster.run_json("credentials issue operator a --pool x --pool y --output a");
+
+    let renewed = cluster.run_json("credentials renew --cluster a");
+
+    assert_ne!(renewed["serial"], first["serial"]);
+    assert_eq!((&renewed["role"], &renewed["pools"]), (&json!("operator"), &json!(["x", "y"])));
+    cluster.assert_fails("credentials issue operator b --output b", "at least one --pool");
+    cluster.assert_fails("credentials issue admin b --pool x --output b", "no other role");
+}
+
+#[test]
 fn keeps_node_reachable_after_its_first_certificate_has_expired() {
     let (cluster, _authority) = start_cluster_with_authority();
     let first = cluster.run_json("credentials issue node disk-1 --output new --lifetime 30s");

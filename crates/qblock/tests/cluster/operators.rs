@@ -126,6 +126,19 @@ fn limits_commands_of_operator_to_its_pools_and_records_each_refusal() {
     cluster.run_with_admin(async |_| check_protocol_limits(&cluster).await);
 }
 
+#[test]
+fn stores_fence_of_operator_without_one_node_and_fails_it_without_two() {
+    let (cluster, operator) = start_cluster();
+    cluster.kill_process("node-2");
+
+    operator.run("volume resize disk --size 2M");
+
+    let events = list_audit_events(&cluster);
+    assert!(events.iter().all(|event| !event.ends_with("denied")), "events={events:#?}");
+    cluster.kill_process("node-1");
+    operator.assert_fails("volume resize disk --size 3M", r#"["node-1", "node-2"]"#);
+}
+
 /// Makes the calls that the commands avoid.
 async fn check_protocol_limits(cluster: &TestCluster) {
     let directory = ClusterDirectory::open(&cluster.resolve_path("pipeline")).unwrap();
