@@ -17,6 +17,7 @@ from harness.qblock_cluster import DEFAULT_PROGRAM, QblockCluster
 
 MIB = 1 << 20
 RUN_COUNT = 3
+LATENCY_KEYS = ("p50_ms", "p99_ms", "max_ms")
 
 
 @contextmanager
@@ -141,9 +142,12 @@ def measure_schedules(options: argparse.Namespace) -> None:
                 report = json.loads(process.communicate()[0])
             assert process.returncode == 0, "the load has failed"
             if is_scheduled:
-                print(cluster.fetch_report("schedule", "list"))
+                (status,) = cluster.fetch_report("schedule", "list")
+                print(f"oldest snapshot: {status['snapshot_age_seconds']} s")
                 cluster.run("schedule", "delete", "often")
-            print(f"{is_scheduled=}: {report}")
+            kinds = ("small_writes", "reads")
+            latencies = {kind: [report[kind][key] for key in LATENCY_KEYS] for kind in kinds}
+            print(f"{is_scheduled=}: {report['error_count']} errors, {LATENCY_KEYS}: {latencies}")
         print("scheduler's log:", (cluster.directory / "scheduler-0/log").read_text())
 
 

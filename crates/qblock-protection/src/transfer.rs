@@ -105,7 +105,7 @@ async fn write_stream(
 }
 
 /// Reads one stream from `input`, and creates its snapshot in the volume `name`. A volume that the stream
-/// creates belongs to `pool`.
+/// creates belongs to `pool`, or else to its parent's.
 ///
 /// No other client may ever use the cluster view of `admin`.
 pub async fn receive_snapshot(
@@ -187,6 +187,7 @@ fn find_destination(
         (Some(base), None) => {
             let parent = (site.find_content(base.content_id))
                 .ok_or_else(|| create_error(&base.name, "in this cluster"))?;
+            let pool = pool.or(site.get_volume(parent.volume_id)?.pool.clone());
             Ok(Destination::New { name: name.into(), pool, parent: Some(parent) })
         }
     }

@@ -31,7 +31,7 @@ pub enum Command {
         /// The volume. A full stream creates it, and one from a parent creates it as a clone
         #[arg(value_parser = parse_name)]
         name: String,
-        /// Pool of the new volume
+        /// Pool of the new volume [default: that of its parent]
         #[arg(long, value_parser = parse_name)]
         pool: Option<String>,
     },

@@ -25,7 +25,7 @@ fn keeps_newest_own_snapshots_with_two_schedulers_and_pauses_near_quota() {
     cluster.assert_fails("schedule create often --pool show --every 9s --keep 1", "10s");
     cluster.run("schedule create often --pool show --every 10s --keep 1");
     cluster.run("schedule create paused --pool tight --every 10s --keep 1");
-    let _schedulers = [(); 2].map(|()| cluster.start_service("scheduler run"));
+    let _second_scheduler = cluster.start_service("scheduler run");
 
     let mut seen_names = BTreeSet::new();
     let count_replaced = || {

@@ -69,6 +69,8 @@ fn restores_chain_with_trims_revert_resize_and_clone_exactly() {
     cluster.run("snapshot create clone@own");
 
     copy_snapshot("disk@full", "");
+    cluster.run("pool create show");
+    cluster.run("volume set copy-disk --pool show");
     let trimmed_bytes = copy_snapshot("disk@trimmed", "--from disk@full");
     copy_snapshot("disk@grown", "--from disk@trimmed");
     let clone_bytes = copy_snapshot("clone@own", "--from disk@trimmed");
@@ -78,7 +80,8 @@ fn restores_chain_with_trims_revert_resize_and_clone_exactly() {
     for name in ["disk@full", "disk@trimmed", "disk@grown", "disk", "clone@own"] {
         assert_same_image((&cluster, name), (&cluster, &format!("copy-{name}")));
     }
-    assert_eq!(cluster.run_json("volume info copy-clone")["parent"], "copy-disk@trimmed");
+    let info = cluster.run_json("volume info copy-clone");
+    assert!(info["parent"] == "copy-disk@trimmed" && info["pool"] == "show", "info={info}");
     // A base that is not the copy's latest snapshot, and a flatten between the two snapshots.
     cluster.run("volume flatten clone");
     trim_data(&cluster, "clone", 0, 2 * MIB);
