@@ -16,7 +16,7 @@ def run_test():
         options = ["-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter=1s"]
         tracer = subprocess.Popen(["strace", "-qq", "-f", "-o", os.devnull, "-p", str(command.pid), *options])
         logs = [cluster.directory / controller / "log" for controller in CONTROLLERS]
-        assert wait_until(lambda: any("RemoveController" in log.read_text() for log in logs), 90, 0.001)
+        assert wait_until(lambda: any("controller.remove" in log.read_text() for log in logs), 90, 0.001)
         command.kill()
         tracer.wait()
         command.wait()
