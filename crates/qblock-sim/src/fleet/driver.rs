@@ -148,6 +148,10 @@ impl Driver {
                 let fleet = fleet.clone();
                 spawn_local(async move { fleet.inspect_export(gateway_index).await });
             }
+            Action::ReloadGateway => {
+                let (cluster, name) = (fleet.cluster().clone(), format_gateway_name(gateway_index));
+                spawn_local(async move { cluster.reload_nbd_gateway(&name).await });
+            }
             Action::Read => {
                 drop(get_guest().filter(|guest| !guest.is_waiting())?.read(step.get_block()))
             }

@@ -71,6 +71,7 @@ pub(super) enum Action {
     RestoreGateway,
     RestartGateway,
     StopGateway,
+    ReloadGateway,
     RebootHost,
     ToggleControllers,
     ChangeLeader,
@@ -100,6 +101,7 @@ const FAULT_FREE_ACTIONS: &[(Action, u32)] = &[
     (Action::ReplaceVolume, 1),
     (Action::ReplaceSnapshot, 1),
     (Action::Resize, 1),
+    (Action::ReloadGateway, 3),
 ];
 const FAULT_ACTIONS: &[(Action, u32)] = &[
     (Action::StartQemuWithSameId, 2),

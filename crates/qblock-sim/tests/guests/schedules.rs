@@ -22,6 +22,7 @@ fn keeps_guarantee_and_reaches_refusals_in_random_schedules() {
         "commands.Revert.succeeded",
         "commands.Transfer.failed",
         "commands.Unlock.succeeded",
+        "gateway.reloads",
         "guests.applied_writes",
         "guests.connect.HandshakeRefused",
         "guests.migrations",
