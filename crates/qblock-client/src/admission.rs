@@ -6,12 +6,13 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::message::demand::MESSAGE_COST_BYTES;
 use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES, STRIPE_BYTES, StripeIndex, VolumeLimits};
 use qblock_quorum::ReadTarget;
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use crate::VolumeError;
@@ -100,6 +101,16 @@ pub(crate) struct VolumeAdmission {
     limiter: RefCell<RateLimiter>,
     /// Makes the first read and the first write take turns at the limiter.
     limiter_lock: Mutex<()>,
+    space_queue: SpaceQueue,
+}
+
+/// Bounds the bytes of the writes that ask the nodes again for the space of new blocks.
+struct SpaceQueue(Arc<Semaphore>);
+
+impl Default for SpaceQueue {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_STARTED_BYTES)))
+    }
 }
 
 #[derive(Default)]
@@ -146,11 +157,22 @@ impl VolumeAdmission {
     pub fn discount_writes(&self, stripe_index: StripeIndex) {
         let [_, lane] = &self.lanes;
         if lane.waiting_count.get() > 0 {
-            lane.started
-                .borrow_mut()
-                .discount_blocked_requests(|index| index == stripe_index.get());
-            lane.request_ended.notify_one();
+            lane.discount_requests(stripe_index);
         }
+    }
+
+    /// Moves a refused write of `stripe_index` from the started writes to the queue for space, so that it
+    /// delays no overwrite or discard. That queue limits the demand for space, which avoids `ENOSPC`.
+    pub async fn enter_space_queue(
+        &self,
+        stripe_index: StripeIndex,
+        new_block_count: usize,
+    ) -> OwnedSemaphorePermit {
+        let [_, lane] = &self.lanes;
+        lane.discount_requests(stripe_index);
+        let cost_bytes = MAX_STARTED_BYTES.min(new_block_count * BLOCK_BYTES) as u32;
+        let permit = Arc::clone(&self.space_queue.0).acquire_many_owned(cost_bytes).await;
+        permit.expect("the semaphore is never closed")
     }
 
     pub fn count_started_read_bytes(&self) -> usize {
@@ -166,6 +188,11 @@ impl VolumeAdmission {
 impl Lane {
     fn has_capacity(&self) -> bool {
         self.started.borrow().counted_bytes() < MAX_STARTED_BYTES
+    }
+
+    fn discount_requests(&self, stripe_index: StripeIndex) {
+        self.started.borrow_mut().discount_blocked_requests(|index| index == stripe_index.get());
+        self.request_ended.notify_one();
     }
 
     fn start_request(&self, work_bytes: usize, range: &Range<u64>) -> AdmissionPermit<'_> {

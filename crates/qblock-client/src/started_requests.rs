@@ -1,6 +1,6 @@
 //! The cost of a volume's started reads, or of its started writes.
 //!
-//! A request that waits for a group without a quorum, or for space that nothing frees, puts little load
+//! A request that waits for a group without a quorum, or for space, puts little load
 //! on the nodes. It stops counting once another request needs its capacity, and never counts again,
 //! because it may hold block locks.
 

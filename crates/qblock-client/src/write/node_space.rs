@@ -32,7 +32,8 @@ pub(crate) struct NodeSpaces {
     return_interval: Duration,
     nodes: RefCell<FxHashMap<NodeId, NodeSpace>>,
     /// Orders the writes that wait for each node's work in flight, so that only one of them polls.
-    poll_locks: RefCell<FxHashMap<NodeId, Arc<Mutex<()>>>>,
+    /// Those with new blocks have the second lock, because overwrites use other slots.
+    poll_locks: RefCell<FxHashMap<NodeId, [Arc<Mutex<()>>; 2]>>,
     is_return_scheduled: Cell<bool>,
 }
 
@@ -137,8 +138,13 @@ impl NodeSpaces {
     }
 
     /// Waits until the earlier writes that `node_id` refused have their space or have given up.
-    pub(super) async fn acquire_poll_lock(&self, node_id: NodeId) -> OwnedMutexGuard<()> {
-        let lock = Arc::clone(self.poll_locks.borrow_mut().entry(node_id).or_default());
+    pub(super) async fn acquire_poll_lock(
+        &self,
+        node_id: NodeId,
+        has_new_block: bool,
+    ) -> OwnedMutexGuard<()> {
+        let index = usize::from(has_new_block);
+        let lock = Arc::clone(&self.poll_locks.borrow_mut().entry(node_id).or_default()[index]);
         lock.lock_owned().await
     }
 

@@ -23,6 +23,13 @@ pub(super) fn count_slot_demand(rounds: &[Round], node_id: NodeId) -> SlotDemand
     demand
 }
 
+/// Returns the blocks of `rounds` that need a further slot, as far as their plan knows.
+pub(super) fn count_new_blocks(rounds: &[Round]) -> usize {
+    (rounds.iter().flat_map(|round| round.blocks.iter()))
+        .filter(|block| block.is_whole_block() && !block.is_overwrite)
+        .count()
+}
+
 /// Returns the tombstones of `rounds` on `node_id` that keep their rows after the commit.
 pub(super) fn count_row_demand(rounds: &[Round], node_id: NodeId) -> Option<RowDemand> {
     let node_rounds = rounds.iter().filter(|round| round.group.involves_node(node_id));

@@ -13,11 +13,13 @@ use qblock_protocol::{BlockKey, Member, NodeId, is_majority};
 use qblock_quorum::{Backoff, QuorumError, RetryDeadline};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tokio::sync::{OwnedMutexGuard, RwLockReadGuard};
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, RwLockReadGuard};
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use super::plan::StripeWrite;
-use super::reserve::{count_row_demand, count_slot_demand, wait_for_space_checks};
+use super::reserve::{
+    count_new_blocks, count_row_demand, count_slot_demand, wait_for_space_checks,
+};
 use super::round::{Health, Persistence, Round};
 use super::slot_release::AttemptGuard;
 use super::space_wait::{Prospect, SpaceRefusal, SpaceWait};
@@ -62,6 +64,8 @@ struct Retries {
     /// The first refusal for space.
     wait_start_time: Option<Instant>,
     poll_lock: Option<(NodeId, OwnedMutexGuard<()>)>,
+    /// Set once the write has had its turn in the volume's queue for space.
+    space_permit: Option<OwnedSemaphorePermit>,
     /// Whether the staging of the present attempt has stalled before.
     has_stalled: bool,
 }
@@ -70,12 +74,19 @@ struct Retries {
 enum Failure {
     /// The rounds are kept, so that the calls in flight can still complete them.
     Rounds(Health),
-    /// With the write's first key, and a byte range that touches each of its stripes.
-    Space(SpaceRefusal, BlockKey, Range<u64>),
+    Space(RefusedWrite),
     NoQuorum(QuorumError),
     /// The group epoch or the attach epoch has changed.
     Outdated(VolumeError),
     Final(VolumeError),
+}
+
+struct RefusedWrite {
+    refusal: SpaceRefusal,
+    first_key: BlockKey,
+    /// Touches each of the write's stripes.
+    range: Range<u64>,
+    new_block_count: usize,
 }
 
 impl From<VolumeError> for Failure {
@@ -220,13 +231,17 @@ impl<'a> Write<'a> {
             (_, Some(refusal)) => {
                 self.report_error();
                 let key = self.rounds[0].blocks[0].proposal.key;
-                // Where space is expected, the queue limits the demand for it, which avoids `ENOSPC`.
                 if refusal.prospect == Prospect::None {
                     self.volume.admission.discount_writes(key.block_index.to_stripe_index());
                 }
                 let last_key = self.rounds[self.rounds.len() - 1].blocks[0].proposal.key;
                 let get_offset = |key: BlockKey| get_block_offset(key.block_index);
-                Failure::Space(refusal, key, get_offset(key)..get_offset(last_key) + 1)
+                Failure::Space(RefusedWrite {
+                    refusal,
+                    first_key: key,
+                    range: get_offset(key)..get_offset(last_key) + 1,
+                    new_block_count: count_new_blocks(&self.rounds),
+                })
             }
             (Some(_), None) => Failure::NoQuorum(self.report_error()),
         };
@@ -292,8 +307,9 @@ impl<'a> Write<'a> {
         let retries =
             self.retries.get_or_insert_with(|| Box::new(Retries::new(context, self.space_timeout)));
         retries.has_stalled = matches!(failure, Failure::Rounds(_));
-        if let Failure::Space(refusal, first_key, range) = failure {
-            retries.wait_for_space(context, refusal, first_key).await?;
+        if let Failure::Space(write) = failure {
+            retries.wait_for_space(self.volume, &write).await?;
+            let range = write.range;
             // The next plan reads, which would hold `poll_lock` for a quorum timeout of its own.
             if self.volume.is_range_unavailable(&range) {
                 retries.poll_lock = None;
@@ -421,20 +437,36 @@ impl Retries {
             space_wait: SpaceWait::new(space_timeout),
             wait_start_time: None,
             poll_lock: None,
+            space_permit: None,
             has_stalled: false,
         }
     }
 
     async fn wait_for_space(
         &mut self,
-        context: &ClientContext,
-        refusal: SpaceRefusal,
-        first_key: BlockKey,
+        volume: &VolumeState,
+        &RefusedWrite { refusal, first_key, new_block_count, .. }: &RefusedWrite,
     ) -> Result<(), VolumeError> {
-        let SpaceRefusal { prospect, node_id, shortage, .. } = refusal;
+        let (context, SpaceRefusal { prospect, node_id, shortage, .. }) =
+            (&volume.context, refusal);
         self.space_wait.record_progress(refusal);
         self.deadline = None;
+        // Only the plans after the first refusal recognize every overwrite.
+        let is_plan_exact = self.wait_start_time.is_some();
         self.wait_start_time.get_or_insert_with(Instant::now);
+        let has_new_block = new_block_count > 0;
+        if has_new_block
+            && is_plan_exact
+            && prospect != Prospect::None
+            && self.space_permit.is_none()
+        {
+            self.poll_lock = None;
+            let (stripe_index, start_time) =
+                (first_key.block_index.to_stripe_index(), Instant::now());
+            let permit = volume.admission.enter_space_queue(stripe_index, new_block_count).await;
+            self.space_permit = Some(permit);
+            self.space_wait.exclude_time(start_time.elapsed());
+        }
         let is_queued = shortage == Shortage::OtherDiscards;
         let is_in_flight = prospect == Prospect::WorkInFlight && !is_queued;
         self.poll_lock.take_if(|(locked_id, _)| !is_in_flight || *locked_id != node_id);
@@ -444,9 +476,10 @@ impl Retries {
             wait_for_other_discards(context, node_id, first_key).await;
             self.space_wait.exclude_time(start_time.elapsed());
         } else if is_in_flight {
-            if self.poll_lock.is_none() {
+            if self.poll_lock.is_none() && (is_plan_exact || !has_new_block) {
                 let start_time = Instant::now();
-                self.poll_lock = Some((node_id, context.spaces.acquire_poll_lock(node_id).await));
+                let lock = context.spaces.acquire_poll_lock(node_id, has_new_block).await;
+                self.poll_lock = Some((node_id, lock));
                 self.space_wait.exclude_time(start_time.elapsed());
                 delay = delay.saturating_sub(start_time.elapsed());
             }

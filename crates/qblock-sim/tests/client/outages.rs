@@ -200,9 +200,7 @@ fn overwrites_block_on_full_cluster_while_queued_writes_are_refused() {
     });
 }
 
-/// An open bug: see `journal/bugs/stalls-and-resource-limits.md`.
 #[test]
-#[should_panic(expected = "the overwrite waits for the refused writes")]
 fn overwrites_block_on_full_cluster_while_queued_writes_expect_space() {
     let options = ClusterOptions {
         configure_node: |config, _| config.pending_timeout = Duration::from_hours(1),
@@ -223,7 +221,7 @@ fn overwrites_block_on_full_cluster_while_queued_writes_expect_space() {
         );
         let overwrite = async {
             sleep(Duration::from_millis(10)).await;
-            let result = timeout(TIMEOUT + TIMEOUT_MARGIN, write_data(&volume, 0, BLOCK, 1)).await;
+            let result = timeout(Duration::from_secs(1), write_data(&volume, 0, BLOCK, 1)).await;
             result.expect("the overwrite waits for the refused writes");
         };
 
