@@ -9,6 +9,7 @@ use qblock_protocol::message::control::{
 use qblock_protocol::{AttachmentId, ClaimState, Role, Transfer, VolumeEntry};
 use serde::Serialize;
 
+use super::push::FenceScope;
 use super::{Admin, AdminError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -54,7 +55,10 @@ impl Admin {
         let command = AdminCommand::Volume { name: name.into(), command };
         let reply = self.run_request(command, None).await?;
         if is_forced {
-            match self.store_command_fence(reply.update, reply.volume_id).await {
+            match self
+                .store_command_fence(reply.update, reply.volume_id, FenceScope::AvailableGroups)
+                .await
+            {
                 Ok(node_names) if node_names.is_empty() => {}
                 Ok(node_names) => tracing::warn!(
                     ?node_names,

@@ -8,13 +8,14 @@ use std::rc::Rc;
 
 use qblock_audit::Event;
 use qblock_protocol::message::control::{
-    ControlError, ControlReply, DelegateAnnouncementCheck, DelegateFence, DelegatePush, OpenTarget,
+    ControlError, ControlReply, DelegateAnnouncementCheck, DelegateFence, DelegateFenceOffer,
+    DelegatePush, OpenTarget,
 };
 use qblock_protocol::message::session::NotLeader;
 use qblock_protocol::{GroupId, Method, Revised, StateUpdate, VolumeId};
 use qblock_rpc::{Router, ServerConnection};
 
-use super::push::FENCE_TIMEOUT;
+use super::push::{FENCE_TIMEOUT, FenceScope};
 use super::{Admin, AdminError, AdminProvider};
 use crate::announcement::{close_lost_announcements, list_announced_clients};
 
@@ -27,7 +28,10 @@ pub fn add_delegation_routes(
         Ok(admin.store_change(admin.select_cached_entries(volume_id), false, FENCE_TIMEOUT).await)
     });
     let router = add_route(router, provider, async |admin, _, DelegateFence { volume_id }| {
-        admin.store_fence(admin.select_cached_entries(volume_id)).await
+        admin.store_fence(admin.select_cached_entries(volume_id), FenceScope::AllGroups).await
+    });
+    let router = add_route(router, provider, async |admin, _, DelegateFenceOffer { volume_id }| {
+        admin.store_fence(admin.select_cached_entries(volume_id), FenceScope::AvailableGroups).await
     });
     add_route(router, provider, async |admin, connection, request: DelegateAnnouncementCheck| {
         let caller = connection.peer().to_caller();

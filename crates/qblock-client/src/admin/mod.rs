@@ -35,8 +35,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, Caller, CommandOptions, ControlError, ControlReply,
-    DelegateFence, FetchLatestState, ListPools, ListProcesses, NodeCommand, OpenTarget, PoolStatus,
-    ProcessStatus, ProtectionCommand, TargetIdentity, VolumeCommand,
+    DelegateFence, DelegateFenceOffer, FetchLatestState, ListPools, ListProcesses, NodeCommand,
+    OpenTarget, PoolStatus, ProcessStatus, ProtectionCommand, TargetIdentity, VolumeCommand,
 };
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
@@ -56,6 +56,7 @@ pub use self::locate::{BlockLocation, CopyLocation};
 pub use self::losses::{DoubtfulRange, LossReport};
 pub use self::mirrors::{MirrorStatus, ReplicaStatus, summarize_mirrors, summarize_replicas};
 pub use self::provider::AdminProvider;
+use self::push::FenceScope;
 pub use self::rebuild::{AffectedVolume, LostGroup, RebuildError, RebuildOptions, RebuildReport};
 pub use self::schedules::ScheduleStatus;
 use self::snapshot_usage::RetainedBytesCache;
@@ -228,7 +229,8 @@ impl Admin {
                 .map(|volume| access::list_locked_names(volume))
                 .unwrap_or_default();
             request.stored_fence = fence;
-            let node_names = self.store_command_fence(update.clone(), volume_id).await?;
+            let node_names =
+                self.store_command_fence(update.clone(), volume_id, FenceScope::AllGroups).await?;
             if !node_names.is_empty() {
                 return Err(AdminError::FenceFailed {
                     node_names,
@@ -251,10 +253,14 @@ impl Admin {
         &self,
         update: StateUpdate,
         volume_id: Option<VolumeId>,
+        scope: FenceScope,
     ) -> Result<Vec<String>, AdminError> {
-        match self.is_operator() {
-            true => self.call_delegate(&DelegateFence { volume_id }).await,
-            false => self.store_fence(update).await,
+        match scope {
+            _ if !self.is_operator() => self.store_fence(update, scope).await,
+            FenceScope::AllGroups => self.call_delegate(&DelegateFence { volume_id }).await,
+            FenceScope::AvailableGroups => {
+                self.call_delegate(&DelegateFenceOffer { volume_id }).await
+            }
         }
     }
 

@@ -19,6 +19,7 @@ use qblock_protocol::{
 };
 use tokio::time::{sleep, timeout};
 
+pub(super) use self::fence::FenceScope;
 use super::{Admin, AdminError};
 
 /// Time for which a committed command waits for one group to store its change.

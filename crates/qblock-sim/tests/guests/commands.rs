@@ -5,11 +5,12 @@ use qblock_protocol::message::control::{ReportClaims, VolumeCommand};
 use qblock_sim::{Message, RuleAction};
 use std::time::Duration;
 
-use qblock_protocol::{BlockIndex, ClaimState};
+use qblock_protocol::{BlockIndex, BlockKey, ClaimState, GroupId};
 use qblock_sim::fleet::{
-    ClientKind, Fleet, FleetOptions, ListenerKind, Naming, StreamEnd, VOLUME_NAME,
+    ClientKind, Fleet, FleetOptions, GATEWAY_COUNT, ListenerKind, NODE_COUNT, Naming, StreamEnd,
+    VOLUME_NAME,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::{
     LONG_DELAY, SHORT_DELAY, assert_command_refused, assert_gateway_usable, assert_write_refused,
@@ -317,5 +318,74 @@ fn keeps_unlock_of_all_volumes_across_rebuild_before_next_heartbeat() {
         cluster.network().remove_rule(rule_id);
         fleet.rebuild_controllers().await;
         assert_eq!(fleet.get_claim_state(0), None);
+    });
+}
+
+/// Stops two members of some group, but at most one of the group of block 0.
+fn stop_majority_of_other_group(fleet: &Fleet) {
+    let (cluster, entry) = (fleet.cluster(), fleet.get_entry());
+    let list_members = |group_id| cluster.list_member_names(group_id);
+    let key = BlockKey {
+        volume_id: entry.volume_id,
+        block_index: BlockIndex::ZERO,
+        layer_id: entry.head_layer_id,
+    };
+    let used_names = list_members(cluster.compute_group_id(key));
+    let group_ids = (0..cluster.borrow_state().group_count()).map(GroupId::new);
+    let mut names = (group_ids.map(list_members))
+        .find(|names| names.iter().any(|name| !used_names.contains(name)))
+        .expect("the groups have different members");
+    names.sort_by_key(|name| used_names.contains(name));
+    for name in &names[..2] {
+        fleet.stop_node(name.strip_prefix("node-").unwrap().parse().unwrap());
+    }
+}
+
+#[test]
+fn admits_new_guest_directly_after_unlock_that_follows_stop_of_all_processes_and_lost_majority() {
+    for (delay, restarts_old_gateway) in
+        [(SHORT_DELAY, true), (SHORT_DELAY, false), (LONG_DELAY, true), (LONG_DELAY, false)]
+    {
+        run_by_name(async |fleet| {
+            let guest = fleet.start_writer(0).await;
+            (0..GATEWAY_COUNT).for_each(|index| fleet.kill_gateway(index));
+            guest.kill();
+            fleet.stop_controllers();
+            (0..NODE_COUNT).for_each(|index| fleet.stop_node(index));
+            fleet.remove_faults();
+            if !restarts_old_gateway {
+                fleet.kill_gateway(0);
+            }
+            // The controllers accept commands once every group has confirmed their state.
+            sleep(LONG_DELAY / 4).await;
+            stop_majority_of_other_group(fleet);
+            sleep(delay).await;
+
+            fleet.unlock_volume().await.unwrap();
+
+            start_bare_guest(fleet, 1).await.write(0).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn attaches_by_force_without_awaiting_group_whose_majority_is_down() {
+    run_by_id(async |fleet| {
+        fleet.start_writer(0).await;
+        stop_majority_of_other_group(fleet);
+        sleep(LONG_DELAY).await;
+        fleet.pause_gateway(0);
+        let (admin, start_time) = (fleet.cluster().connect_admin(), Instant::now());
+
+        admin.attach_volume(VOLUME_NAME, "gateway-1", true).await.unwrap();
+
+        // The wait for the paused gateway remains. The timeout of the fence would add 10 s.
+        let duration = start_time.elapsed();
+        assert!(duration < Duration::from_secs(6), "duration={duration:?}");
+        let attach_epoch = fleet.get_entry().attach_epoch;
+        for node in fleet.cluster().list_running_nodes() {
+            let state = node.cluster().state();
+            assert_eq!(state.find_volume(VOLUME_NAME).unwrap().attach_epoch, attach_epoch);
+        }
     });
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::authority::RequestCertificate;
 use qblock_protocol::message::control::{
-    DelegateAnnouncementCheck, DelegateFence, DelegatePush, RemoveController,
+    DelegateAnnouncementCheck, DelegateFence, DelegateFenceOffer, DelegatePush, RemoveController,
 };
 use qblock_protocol::{Method, Role};
 use qblock_rpc::{Frame, FrameKind};
@@ -29,11 +29,12 @@ const MAX_HEAP_BYTES: usize = 64 << 20;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The Raft layer, the certificate authority and the controller's command serve these, and none runs on a
 /// virtual clock.
-const UNSERVED_METHODS: [&str; 5] = [
+const UNSERVED_METHODS: [&str; 6] = [
     RemoveController::NAME,
     RequestCertificate::NAME,
     DelegatePush::NAME,
     DelegateFence::NAME,
+    DelegateFenceOffer::NAME,
     DelegateAnnouncementCheck::NAME,
 ];
 

@@ -87,4 +87,5 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     authority: RequestCertificate;
     session: FencePredecessor;
     control: AdministerWithOptions, RecordAction, DelegatePush, DelegateFence, DelegateAnnouncementCheck;
+    control: DelegateFenceOffer;
 };

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use qblock_protocol::message::session::{PushState, StoreFence};
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
-    ChangeOutcome, ClusterState, NodeId, QUORUM_SIZE, REPLICA_COUNT, StateUpdate, guard,
+    ChangeOutcome, ClusterState, Liveness, NodeId, QUORUM_SIZE, REPLICA_COUNT, StateUpdate, guard,
     is_majority,
 };
 use qblock_quorum::{VoterPosition, WitnessPolicy};
@@ -23,6 +23,14 @@ use crate::admin::{Admin, AdminError};
 type ReplicaSet = [NodeId; REPLICA_COUNT];
 /// In ascending order.
 type Pair = [NodeId; QUORUM_SIZE];
+
+/// The groups for whose certificate a command waits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::admin) enum FenceScope {
+    AllGroups,
+    /// In a group whose majority the leader lists as down, only the other member must store the fence.
+    AvailableGroups,
+}
 
 #[derive(Default)]
 struct FenceVotes {
@@ -37,6 +45,12 @@ impl FenceVotes {
 
     fn has_majority(&self, node_ids: &ReplicaSet) -> bool {
         is_majority(self.iter_voters(*node_ids))
+    }
+
+    /// Returns whether no majority has stored the fence, and all other members are in `down_ids`.
+    fn is_unavailable(&self, node_ids: &ReplicaSet, down_ids: &BTreeSet<NodeId>) -> bool {
+        !self.has_majority(node_ids)
+            && node_ids.iter().all(|id| self.confirmed_ids.contains(id) || down_ids.contains(id))
     }
 
     /// Returns the members that have stored the fence, if there are exactly two.
@@ -54,10 +68,11 @@ impl FenceVotes {
 
 impl Admin {
     /// Obtains a certificate for `update` in every group. Returns the nodes that are missing for that
-    /// after `FENCE_TIMEOUT`, and so nothing on success.
+    /// after `FENCE_TIMEOUT` or once `scope` is complete, and so nothing on success.
     pub(in crate::admin) async fn store_fence(
         &self,
         update: StateUpdate,
+        scope: FenceScope,
     ) -> Result<Vec<String>, AdminError> {
         let request = StoreFence(PushState { update });
         let mut votes = FenceVotes::default();
@@ -77,8 +92,13 @@ impl Admin {
             pushes.extend(new_ids.map(|&node_id| self.push_fence(node_id, &request)));
             // Most third votes arrive by then, which saves their groups the certificate's messages.
             let mut pair_time = None;
+            let down_ids = list_down_nodes(&self.cluster.state(), scope);
             while !replica_sets.is_empty() {
-                if replica_sets.iter().all(|node_ids| votes.has_majority(node_ids)) {
+                let is_unavailable = |node_ids| votes.is_unavailable(node_ids, &down_ids);
+                if replica_sets.iter().all(is_unavailable) {
+                    return Ok(self.list_missing_nodes(replica_sets, &votes));
+                }
+                if replica_sets.iter().all(|ids| votes.has_majority(ids) || is_unavailable(ids)) {
                     pair_time
                         .get_or_insert_with(|| Instant::now() + self.cluster.get_hedge_delay());
                 }
@@ -92,12 +112,10 @@ impl Admin {
                 tokio::select! {
                     biased;
                     () = &mut deadline => {
-                        if pair_time.is_none() {
+                        if !replica_sets.iter().all(|node_ids| votes.has_majority(node_ids)) {
                             replica_sets.retain(|node_ids| !votes.has_majority(node_ids));
                         }
-                        let node_ids: BTreeSet<_> = replica_sets.into_iter().flatten().collect();
-                        let missing_ids = node_ids.difference(&votes.confirmed_ids);
-                        return Ok(missing_ids.map(|&node_id| self.get_node_name(node_id)).collect());
+                        return Ok(self.list_missing_nodes(replica_sets, &votes));
                     }
                     Some((node_id, _)) = pushes.next() => {
                         votes.confirmed_ids.insert(node_id);
@@ -110,6 +128,16 @@ impl Admin {
                 replica_sets.retain(|node_ids| !votes.is_certified(node_ids));
             }
         }
+    }
+
+    fn list_missing_nodes(
+        &self,
+        replica_sets: BTreeSet<ReplicaSet>,
+        votes: &FenceVotes,
+    ) -> Vec<String> {
+        let node_ids: BTreeSet<_> = replica_sets.into_iter().flatten().collect();
+        let missing_ids = node_ids.difference(&votes.confirmed_ids);
+        missing_ids.map(|&node_id| self.get_node_name(node_id)).collect()
     }
 
     /// Completes when the fence is durable on the node. A node without an incarnation has no position.
@@ -142,6 +170,12 @@ impl Admin {
             sleep(MAX_RETRY_DELAY).await;
         }
     }
+}
+
+/// Returns the nodes whose vote `scope` does not await in a group without a majority.
+fn list_down_nodes(state: &ClusterState, scope: FenceScope) -> BTreeSet<NodeId> {
+    let nodes = state.iter_nodes().filter(|_| scope == FenceScope::AvailableGroups);
+    nodes.filter(|node| node.liveness != Liveness::Up).map(|node| node.node_id).collect()
 }
 
 /// Lists the distinct replica sets. A change in progress can end with either of its two.

@@ -126,6 +126,12 @@ pub struct DelegateFence {
     pub volume_id: Option<VolumeId>,
 }
 
+/// Like [`DelegateFence`], but awaits no majority that the leader lists as down.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DelegateFenceOffer {
+    pub volume_id: Option<VolumeId>,
+}
+
 /// Has a controller ask the nodes for the clients that have announced `target`. Without one, it ends the
 /// announcements of the volume's disconnected clients.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -31,7 +31,7 @@ pub use self::attachment::{
 };
 pub use self::caller::{
     AdministerWithOptions, Caller, ClientAction, CommandOptions, DelegateAnnouncementCheck,
-    DelegateFence, DelegatePush, RecordAction, TargetIdentity,
+    DelegateFence, DelegateFenceOffer, DelegatePush, RecordAction, TargetIdentity,
 };
 pub use self::claims::{
     AttachWriter, ClaimChange, ClaimStatus, Connections, ReportClaims, ReportConnections,
@@ -101,6 +101,7 @@ define_methods! {
     402: DelegatePush => ControlReply<bool>, [Operator];
     403: DelegateFence => ControlReply<Vec<String>>, [Operator];
     404: DelegateAnnouncementCheck => ControlReply<BTreeSet<String>>, [Operator];
+    405: DelegateFenceOffer => ControlReply<Vec<String>>, [Operator];
 }
 
 /// Longest time for which the leader lets a request wait for another process, excluding the time
