@@ -181,10 +181,16 @@ impl Session {
             confirmed_check_id: self.confirmed_check_id.get(),
         };
         let renewal = RenewSession { holder: holder.clone() };
+        // One late or lost reply must not fence a session that still exchanges messages with the leader.
+        let renew_while_overdue = async {
+            sleep(MAX_CONTROL_WAIT).await;
+            cluster.notify_answering_leader(&renewal, MAX_CONTROL_WAIT).await
+        };
         tokio::select! {
             biased;
             reply = cluster.poll_controller(&request, MAX_CONTROL_WAIT) => Ok(reply??),
             never = cluster.notify_leader_during_transfers(&renewal, MAX_CONTROL_WAIT) => match never {},
+            never = renew_while_overdue => match never {},
         }
     }
 

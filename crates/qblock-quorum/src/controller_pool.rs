@@ -180,12 +180,9 @@ impl Cluster {
         }
     }
 
-    /// A node needs no relay, because the others replace it. And all nodes would ask for one whenever
-    /// the leader stalls.
     fn start_controller_relay(&self, leader_address: &str, follower_address: &str) {
         let is_running = |relay: &ControllerRelay| relay.is_running(leader_address);
-        if self.config.is_relay
-            && self.may_call::<OpenRelay>()
+        if self.may_call::<OpenRelay>()
             && !self.controllers.borrow().relay.as_ref().is_some_and(is_running)
         {
             let relay = ControllerRelay::start(
@@ -223,6 +220,24 @@ impl Cluster {
                     connection.get_or_insert_with(connect).notify(notification).ok();
                 }
                 _ => connection = None,
+            }
+        }
+    }
+
+    /// Sends `notification` to the leader each `interval` in which it answers a probe. Run it beside an
+    /// overdue poll, whose connection the probes use.
+    pub async fn notify_answering_leader(
+        &self,
+        notification: &impl Method,
+        interval: Duration,
+    ) -> Infallible {
+        loop {
+            sleep(interval).await;
+            let leader = self.controllers.borrow().iter_connections().next();
+            if let Some(leader) = leader
+                && let Ok(Ok(_)) = timeout(interval, leader.call(&ListControllers)).await
+            {
+                leader.notify(notification).ok();
             }
         }
     }

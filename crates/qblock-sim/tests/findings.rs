@@ -342,9 +342,7 @@ fn repeats_lost_requests_after_call_timeout_while_epoch_changes_cancel_calls() {
     assert!(duration < 2 * CALL_TIMEOUT, "the lost requests have kept their windows: {duration:?}");
 }
 
-/// An open bug: see `journal/simulator-findings.md`.
 #[test]
-#[should_panic(expected = "the reachable holder was fenced")]
 fn keeps_attachment_of_holder_that_misses_one_poll_reply() {
     Cluster::run(create_options(), async |cluster| {
         cluster.create_volume("disk", false).await.unwrap();

@@ -1,5 +1,5 @@
 //! Messages with which a client carries packets between nodes that cannot reach each other, and
-//! with which a follower carries a client's requests to the leader.
+//! with which a follower carries the requests of a client or node to the leader.
 //!
 //! The nodes sign their packets, so the client can lose or repeat one, but not forge it.
 
@@ -13,7 +13,7 @@ use crate::{Role, define_methods};
 define_methods! {
     280: PollRelay => Vec<(String, Bytes)>, [Admin, Controller, Gateway];
     281: DeliverPacket => (), [Admin, Controller, Gateway];
-    282: OpenRelay => bool, [Admin, Gateway, Monitor];
+    282: OpenRelay => bool, [Admin, Node, Gateway, Monitor];
     283: SetRelayedPeer => (), [Controller];
 }
 

@@ -1,11 +1,12 @@
-//! One failed link, between a client and the controllers' leader, stops no volume.
+//! One failed link, between a client or node and the controllers' leader, stops no volume and no node.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_client::Volume;
-use qblock_protocol::message::control::PollSession;
+use qblock_protocol::message::control::{AdminCommand, PollSession, Setting};
 use qblock_protocol::message::relay::OpenRelay;
+use qblock_protocol::{GroupId, Liveness};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::{sleep, timeout};
 
@@ -93,6 +94,29 @@ fn uses_other_follower_after_relay_has_stopped() {
             create_snapshot(cluster, "disk", "backup").await;
 
             timeout(TIMEOUT / 20, write_data(volume, 0, BLOCK, 2)).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn keeps_node_in_its_groups_while_its_link_to_leader_has_failed() {
+    for uses_raft in [false, true] {
+        let options = ClusterOptions { uses_raft, ..create_options(&[200; 4]) };
+        run_scenario(options, create_config("first"), async |cluster, _, volume| {
+            write_data(&volume, 0, BLOCK, 1).await;
+            let setting = Setting::ReplacementGracePeriod(TIMEOUT / 4);
+            cluster.administer(AdminCommand::ChangeSetting(setting)).await.unwrap();
+            let member_names = cluster.list_member_names(GroupId::ZERO);
+            let (name, leader_name) = (&member_names[0], cluster.get_leader_name().unwrap());
+
+            cluster.network().add_partition(&[name], &[&leader_name]);
+            sleep(TIMEOUT / 4).await;
+
+            for _ in 0..120 {
+                assert_eq!(cluster.borrow_state().find_node(name).unwrap().liveness, Liveness::Up);
+                sleep(Duration::from_secs(1)).await;
+            }
+            assert_eq!(cluster.list_member_names(GroupId::ZERO), member_names);
         });
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_gateway::ReloadError;
 use qblock_protocol::message::block::{Accept, Read};
-use qblock_protocol::message::control::{PollSession, RenewAttachment};
+use qblock_protocol::message::control::{PollSession, RenewAttachment, RenewSession};
 use qblock_sim::fleet::{
     ClientKind, Fleet, FleetOptions, Naming, VOLUME_NAME, format_gateway_name,
 };
@@ -112,6 +112,7 @@ fn fails_write_that_waited_in_paused_connection_through_takeover() {
         fleet.block_messages(0, RuleAction::Hold, Message::is_request::<Read>);
         let read = guest.read(1);
         fleet.block_messages(0, RuleAction::Hold, Message::is_request::<PollSession>);
+        fleet.block_messages(0, RuleAction::Hold, Message::is_request::<RenewSession>);
         sleep(SHORT_DELAY * 3).await;
         let take_over = async {
             sleep(SHORT_DELAY).await;
