@@ -32,6 +32,7 @@ mod pacer;
 mod partners;
 mod pending_limits;
 mod planner;
+mod pool_report;
 mod position_files;
 mod purge;
 mod reclamation;

@@ -5,17 +5,16 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_protocol::compute_state_limit_bytes;
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::inspect::PoolUsage;
-use qblock_protocol::{ClusterState, NodeId, REPLICA_COUNT, compute_state_limit_bytes};
-use qblock_store::Store;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::membership::report_confirmation;
 use crate::partners::count_abstaining_groups;
+use crate::pool_report::measure_pools;
 use crate::replica::Replica;
-use crate::space_report::convert_slots_to_bytes;
 
 /// Every gateway can ask for the pools' usage, whose computation scans the catalog.
 const MAX_POOL_USAGE_AGE: Duration = Duration::from_millis(250);
@@ -57,6 +56,8 @@ impl Reporter {
         let mut counters = BTreeMap::new();
         flatten_counters(String::new(), json!(*replica.counters.borrow()), &mut counters);
         flatten_counters(String::new(), json!(replica.store.get_counters()), &mut counters);
+        let (pool_bytes, replica_set_slots) =
+            measure_pools(&replica.store, &replica.cluster.state());
         let mut report = NodeReport {
             member: replica.identity.get_member(),
             has_witness_file_failed: replica.log.position_files().has_witness_file_failed(),
@@ -66,14 +67,11 @@ impl Reporter {
             needs_map: replica.cluster.state().group_count() == 0,
             // The rest of a journal snapshot is for the node's own metadata.
             max_state_bytes: Some(compute_state_limit_bytes(replica.store.get_max_state_bytes())),
-            pool_bytes: sum_pool_bytes(&replica.store, &replica.cluster.state()),
+            pool_bytes,
+            replica_set_slots,
             counters,
             ..NodeReport::default()
         };
-        if !report.pool_bytes.is_empty() {
-            report.replica_set_slots =
-                sum_replica_set_slots(&replica.store, &replica.cluster.state());
-        }
         report_confirmation(replica, &mut report);
         self.sections.iter().for_each(|extend_report| extend_report(&mut report));
         if report.abstaining_group_count > 0 {
@@ -85,35 +83,6 @@ impl Reporter {
         }
         report
     }
-}
-
-fn sum_pool_bytes(store: &Store, state: &ClusterState) -> BTreeMap<String, u64> {
-    let mut totals = BTreeMap::<&String, u64>::new();
-    if !state.pools().is_empty() {
-        for volume in state.iter_volumes() {
-            if let Some(name) = &volume.pool {
-                let layers = store.list_volume_layer_counts(volume.volume_id).into_iter();
-                let slot_count = layers.map(|(_, _, counts)| counts.slot_count).sum();
-                *totals.entry(name).or_default() += convert_slots_to_bytes(slot_count);
-            }
-        }
-    }
-    totals.into_iter().map(|(name, bytes)| (name.clone(), bytes)).collect()
-}
-
-fn sum_replica_set_slots(
-    store: &Store,
-    state: &ClusterState,
-) -> Vec<([NodeId; REPLICA_COUNT], u32)> {
-    let mut totals = BTreeMap::<_, u32>::new();
-    for group_id in store.list_group_ids().into_iter().filter(|&id| !store.is_group_surplus(id)) {
-        if let Some(group) = state.get_group(group_id) {
-            let mut node_ids = group.members.map(|member| member.node_id);
-            node_ids.sort_unstable();
-            *totals.entry(node_ids).or_default() += store.get_group_counts(group_id).slot_count;
-        }
-    }
-    totals.into_iter().collect()
 }
 
 /// Adds the numbers in `value` to `counters`. The names of nested fields are joined by `_`.

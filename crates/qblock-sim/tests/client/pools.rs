@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use qblock_client::admin::AdminError;
 use qblock_client::{ErrorKind, VolumeError};
-use qblock_protocol::message::control::{AdminCommand, PoolCommand, VolumeCommand};
-use qblock_sim::{Cluster, ClusterOptions};
+use qblock_protocol::message::change::FetchCurrentBlock;
+use qblock_protocol::message::control::{AdminCommand, NodeCommand, PoolCommand, VolumeCommand};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -141,11 +142,30 @@ fn measures_exact_usage_beside_other_data_during_rolling_restart() {
     check_usage_during_restarts(10, false);
 }
 
-/// An open bug: see `journal/bugs/down-node-fills-pool.md`.
 #[test]
-#[should_panic(expected = "the pool's usage has changed")]
 fn measures_exact_usage_beside_other_data_while_node_is_down() {
     check_usage_during_restarts(10, true);
+}
+
+#[test]
+fn measures_exact_usage_beside_other_data_while_node_is_refilled_or_drained() {
+    run_with_full_pool(10, async |cluster| {
+        for name in &cluster.list_node_names()[..2] {
+            // The node stays incomplete while its fetches are held.
+            let is_fetch = Message::is_request::<FetchCurrentBlock>;
+            let rule_id = cluster.network().add_rule(RuleAction::Hold, is_fetch);
+            cluster.wipe_disk(name);
+            cluster.start_process(name);
+            check_usage(cluster).await;
+            cluster.network().remove_rule(rule_id);
+            check_usage(cluster).await;
+            cluster.wait_until_healed().await;
+        }
+
+        cluster.administer_node("node-2", NodeCommand::Drain).await.unwrap();
+
+        check_usage(cluster).await;
+    });
 }
 
 #[test]

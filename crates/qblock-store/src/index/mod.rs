@@ -5,6 +5,7 @@ mod demotion_queue;
 mod entry;
 mod listing;
 mod packed;
+mod pool_slots;
 mod row_buffer;
 mod scan;
 mod selection;
@@ -23,6 +24,7 @@ pub(crate) use builder::{IndexBuilder, PackedRow};
 use demotion_queue::{DemotionQueue, QueueItem};
 pub(crate) use entry::Entry;
 use packed::{EntryPacker, PackedEntry};
+use pool_slots::PoolSlots;
 use stripe_map::{StripeLayerKey, StripeMap, to_stripe_key, to_stripe_layer_key};
 use surplus::SurplusGroup;
 use totals::{Contribution, Totals};
@@ -68,6 +70,7 @@ pub(crate) struct Index {
     first_counted_keys: BTreeMap<GroupId, StripeLayerKey>,
     demotion_queue: DemotionQueue,
     totals: Totals,
+    pool_slots: PoolSlots,
     row_digest: RowDigest,
 }
 
@@ -226,6 +229,7 @@ impl Index {
         new: Contribution,
     ) {
         self.totals.update_group(group_id, key, old, new);
+        self.pool_slots.update_key(group_id, key, old.counts.slot_count, new.counts.slot_count);
         self.totals.update_class(self.is_group_surplus(group_id), old.counts, new.counts);
         if self.is_in_layer_counts(group_id, key) {
             self.totals.update_layer(key, old.counts, new.counts);

@@ -1,5 +1,6 @@
 //! Queries that the in-memory index answers. Their results may not be durable yet (R1).
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use std::ops::RangeInclusive;
@@ -185,6 +186,21 @@ impl Store {
         volume_id: VolumeId,
     ) -> Vec<(VolumeId, LayerId, EntryCounts)> {
         self.engine.state().index.totals().list_layer_counts(volume_id..=volume_id)
+    }
+
+    /// Names the volumes of each pool, for [`Self::visit_pool_slots`]. This is not stored.
+    pub fn set_volume_pools(&self, pools: &BTreeMap<&str, Vec<VolumeId>>) {
+        self.engine.set_volume_pools(pools);
+    }
+
+    /// Calls `visit` with the slots that each pool has in each group, required or surplus. They follow
+    /// [`Self::set_volume_pools`] in the background.
+    pub fn visit_pool_slots(&self, mut visit: impl FnMut(&str, GroupId, u32)) {
+        let state = self.engine.state();
+        state
+            .index
+            .iter_pool_slots()
+            .for_each(|(name, group_id, count)| visit(name, group_id, count));
     }
 
     pub fn get_counters(&self) -> StoreCounters {

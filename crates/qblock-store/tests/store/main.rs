@@ -13,6 +13,7 @@ mod loan;
 mod migration;
 mod model;
 mod open;
+mod pool_slots;
 mod read_errors;
 mod refused_growth;
 mod restore;

@@ -141,7 +141,8 @@ pub struct NodeReport {
     pub wait_reasons: Vec<String>,
     /// Size of the required copies of each pool that has any.
     pub pool_bytes: BTreeMap<String, u64>,
-    /// The slots of all required copies, by their groups' members. Empty if `pool_bytes` is.
+    /// The slots of the required copies by their groups' members: those of all volumes, and then those
+    /// of each pool in `pool_bytes`. See `PoolUsage::join_sections`. Empty if `pool_bytes` is.
     pub replica_set_slots: Vec<([NodeId; crate::REPLICA_COUNT], u32)>,
     /// Totals since the node started, by name.
     pub counters: BTreeMap<String, u64>,

@@ -12,6 +12,12 @@ const BLOCK_WEIGHT: u128 = 6;
 /// A node that is catching up counts if its slots differ from its partners' by at most this fraction.
 const MAX_DIFFERENCE_DIVISOR: u64 = 100;
 
+type ReplicaSetSlots = ([NodeId; REPLICA_COUNT], u32);
+
+/// Ends a section of `replica_set_slots`. A build that knows only the first section takes it for an
+/// empty replica set, and the pools' sections for further slots of the same sets.
+const SEPARATOR: ReplicaSetSlots = ([NodeId::MAX; REPLICA_COUNT], 0);
+
 type Reports = BTreeMap<NodeId, PoolUsage>;
 
 impl PoolUsage {
@@ -21,6 +27,19 @@ impl PoolUsage {
             replica_set_slots: report.replica_set_slots.clone(),
             is_catching_up: report.is_catching_up(),
         }
+    }
+
+    /// Returns `replica_set_slots` for the slots of all volumes, followed by those of each pool.
+    pub fn join_sections(sections: &[Vec<ReplicaSetSlots>]) -> Vec<ReplicaSetSlots> {
+        sections.join(&SEPARATOR)
+    }
+
+    fn iter_sections(&self) -> impl Iterator<Item = &[ReplicaSetSlots]> {
+        self.replica_set_slots.split(|&slots| slots == SEPARATOR)
+    }
+
+    fn get_total_slots(&self) -> &[ReplicaSetSlots] {
+        self.iter_sections().next().unwrap_or_default()
     }
 
     /// Returns the size of each pool in `state`, or nothing if `reports` cover no group. The groups
@@ -42,17 +61,23 @@ impl PoolUsage {
     }
 }
 
-/// Counts each block once. A node's pools are assumed to have equal shares of its replica sets.
+/// Counts each block once. A pool without a section, as during the node's recount, is assumed to have
+/// equal shares of its replica sets.
 fn sum_pool_bytes(reports: &Reports) -> BTreeMap<&String, u128> {
     let (lagging_ids, mut totals) = (find_lagging_nodes(reports), BTreeMap::<_, u128>::new());
     for (&node_id, report) in reports {
-        let (mut total_slots, mut weighted_slots) = (0, 0);
-        for &(member_ids, slot_count) in &report.replica_set_slots {
-            total_slots += u128::from(slot_count);
-            let weight = compute_weight(reports, &lagging_ids, node_id, member_ids);
-            weighted_slots += u128::from(slot_count) * weight;
-        }
+        let weights =
+            BTreeMap::from_iter(report.get_total_slots().iter().map(|&(member_ids, _)| {
+                (member_ids, compute_weight(reports, &lagging_ids, node_id, member_ids))
+            }));
+        let mut sections = report.iter_sections().skip(1);
         for (name, &bytes) in &report.pool_bytes {
+            let section = sections.next().filter(|section| !section.is_empty());
+            let (mut total_slots, mut weighted_slots) = (0, 0);
+            for (member_ids, slot_count) in section.unwrap_or_else(|| report.get_total_slots()) {
+                total_slots += u128::from(*slot_count);
+                weighted_slots += u128::from(*slot_count) * weights.get(member_ids).unwrap_or(&0);
+            }
             let weighted_bytes = u128::from(bytes) * weighted_slots;
             *totals.entry(name).or_default() +=
                 weighted_bytes.checked_div(total_slots).unwrap_or(0);
@@ -69,7 +94,7 @@ fn find_lagging_nodes(reports: &Reports) -> BTreeSet<NodeId> {
     );
     let mut expected_slots = BTreeMap::<NodeId, BTreeMap<_, u32>>::new();
     for report in reports.values().filter(|report| !report.is_catching_up) {
-        for &(member_ids, slot_count) in &report.replica_set_slots {
+        for &(member_ids, slot_count) in report.get_total_slots() {
             for node_id in member_ids.into_iter().filter(|node_id| lagging_ids.contains(node_id)) {
                 let count =
                     expected_slots.entry(node_id).or_default().entry(member_ids).or_default();
@@ -79,7 +104,7 @@ fn find_lagging_nodes(reports: &Reports) -> BTreeSet<NodeId> {
     }
     for (node_id, slot_counts) in expected_slots {
         let expected_count: u64 = slot_counts.values().map(|&count| u64::from(count)).sum();
-        let actual_count: u64 = (reports[&node_id].replica_set_slots.iter())
+        let actual_count: u64 = (reports[&node_id].get_total_slots().iter())
             .filter(|(member_ids, _)| slot_counts.contains_key(member_ids))
             .map(|&(_, count)| u64::from(count))
             .sum();
