@@ -22,7 +22,9 @@ A follower names a leader that has just failed a call, or whose poll is 0.5 s ov
 if that opens before the probe's reply, so a leader that has merely stalled keeps its connections. The switch takes about 2 s, below the 4 s after which a holder is fenced.
 The client probes the direct link every 5 to 10 s, and returns to it.
 
-Nodes are not relayed. One without a leader is one failed node, and every stall of the leader would make each node open two more TLS connections.
+Nodes were not relayed at first, because every stall of the leader would make each open two more TLS connections. But one failed link then replaced all copies of a healthy node.
+They now use the relay too. A heartbeat is no poll, so a node asks for it only after a failed call: it counts as down for a few seconds, and only a stall beyond the call timeout adds connections.
+That load was not measured on a large cluster.
 
 ## Test
 

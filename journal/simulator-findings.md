@@ -221,8 +221,8 @@ The check now repeats its first write until the gateway knows the catalog's atta
 The first seed passes on later commits even without this change.
 On da91c36 with only this change, both seeds pass and seed 2000107949 still fails.
 
-The fence of seed 2000107949 is later than the faults, and remains open: `keeps_attachment_of_holder_that_misses_one_poll_reply` is an expected failure.
-Renewing the session while a reply is overdue was rejected by reasoning. A holder that can only send would then not be fenced within 4 s.
+The fence of seed 2000107949 is later than the faults. Renewing the session whenever a reply is overdue was rejected by reasoning: a holder that can only send would then not be fenced within 4 s.
+So a session renews itself only after the leader has answered a probe on the poll's connection (`keeps_attachment_of_holder_that_misses_one_poll_reply`). A second poll instead would double the work of a leader that is merely slow.
 
 ## Four failures on 0b38e38
 
@@ -255,6 +255,6 @@ refusal is still not allowed before the reuse, or on a gateway that has kept run
 
 Seed 2000000326 failed once with `StaleClaim { state: Displaced }` on a development build near 1d0ffe17. It passed on ba706529 and six other builds, and its log was not kept.
 
-`experiments/reloads-in-guest-schedules.patch` adds random reloads to the guest schedules. With it, two of about 2,300 seeds failed, neither with a reload in its minimal steps.
+When random reloads were first added to the guest schedules, two of about 2,300 seeds failed, neither with a reload in its minimal steps.
 Seed 3000000800 showed a stale overwrite after a controller rebuild, and 3000000010 needed a second unlock. [The first cause is fixed and has a directed test, and the second is now the rule](idle-guests-by-bare-name.md).
-Neither seed was run again, so the patch is not merged.
+The reloads are now part of the schedules.

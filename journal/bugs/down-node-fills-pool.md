@@ -21,13 +21,25 @@ Rejected by reasoning: a silent node's last report, which a new leader and gatew
 ## Cost
 
 Up to 11 bytes per heartbeat for each of the node's replica sets, about 3 KiB at 600 nodes; this was computed, not measured.
-The store counts slots per group and per volume, not per pair. So while a node is down, joining or far behind, a pool's part of each set is assumed to be its part of the node.
-That is exact for three nodes, and for a pool that holds all data. Otherwise an error remains: `pools::measures_exact_usage_beside_other_data_while_node_is_down`
-is an expected failure. Removing it needs a counter for each volume and group in the store.
+
+## Beside other data
+
+The store first counted slots per group and per volume, not per pair. While a node was down, joining or far behind, a pool's part of each set was therefore assumed to be its part of the node.
+That is exact only for three nodes, or for a pool that holds all data. The options were compared by reasoning:
+
+| Option | Verdict |
+| --- | --- |
+| The leader remembers the difference between its estimates with and without the node | A new leader and gateways lack it, and it misses what is written meanwhile |
+| A counter for each volume and group | Up to one per stripe, and each report would visit them all |
+| Sections only for the sets with a member that is down | The node's map lags the leader's, and does not show a member that catches up |
+| **A counter for each pool and group, and a section for each pool** | Chosen |
+
+A volume without a pool updates no counter. One that changes its pool, and each one after a start, is recounted in the background, during which its pool's shares are approximate.
+The sections follow the former list in the same field, so no method changed. They add about 250 bytes per pool to a heartbeat (computed for 24 replica sets).
 
 ## Test
 
-`pools::measures_exact_usage_while_nodes_restart_and_leader_changes` and `pools::measures_exact_usage_beside_other_data_during_rolling_restart` in the simulator, and the unit test in `inspect/pool_usage.rs`, which replaces those of the extrapolation.
+`pools::measures_exact_usage_*` in the simulator, `pool_slots` in the store, and the unit test in `inspect/pool_usage.rs`, which replaces those of the extrapolation.
 The tester's three runs on real processes passed with the fix, and reported 90 MiB where they print it.
 
 ## A group that has just moved
@@ -36,4 +48,4 @@ The rolling restart's test later measured 5,592,405 bytes for 5,242,880, during 
 The heartbeats showed that the joining node had reported the group under its new replica set, and 350 ms passed before the leaving node's next report. Four nodes counted a third each.
 
 In a cluster with pools, a node now sends its heartbeat as soon as one of its groups has other members or is released. The error lasts for the spread of those four messages instead of up to a heartbeat interval.
-It is not gone: that needs a pool's slots for each group, like the error of a joining node's copies. Rejected by reasoning: no measurement after a move, which would stop all of them in a large cluster.
+Rejected by reasoning: no measurement after a move, which would stop all of them in a large cluster.

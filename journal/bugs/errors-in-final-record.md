@@ -1,6 +1,6 @@
 # Two unexplained errors in a recorded fault run
 
-The first is explained below, and the second is not diagnosed. Found by an independent model-written checker of clients' requests, in a run of 240 s on 0b38e38 that began with an upgrade from 0.2.0.
+The first is explained below. The second was never diagnosed, and its mechanism has since been [replaced](../attachments.md). Found by an independent model-written checker of clients' requests, in a run of 240 s on 0b38e38 that began with an upgrade from 0.2.0.
 It found no wrong or lost data in 682,897 checked ranges.
 
 ## Symptoms
@@ -20,3 +20,4 @@ partial write to a rebuilt group. So [the procedure](../../docs/recover.md#loss-
 ## Test
 
 `fails_write_that_waits_for_lost_group_and_serves_next_one` in `crates/qblock-sim/tests/client/group_rebuild.rs` gives the first symptom. The run of the second was not repeated, and its timing is not reproducible.
+`commands::admits_new_guest_directly_after_unlock_that_follows_stop_of_all_processes_and_lost_majority` has its steps, with and without the old gateway, and passes under the present mechanism.

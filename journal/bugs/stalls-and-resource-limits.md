@@ -15,7 +15,7 @@ Stalls of seconds with 1,000 nodes and on a large node; a request of 77 s; gatew
 | Gateway memory | No growth: 240 connections to 24 volumes sent reads and writes of 256 KiB without a limit for 96 s, and 12 samples were 664 to 674 MiB (debug build of b1461b5, busy machine). The earlier 3 GiB is not explained. [Block status requests](block-status-exhausts-memory.md) were another cause, and are fixed | None |
 | QEMU did not reconnect over TCP | Not reproduced: none of 133,327 connections stayed half-open over 280 kills of a gateway that was accepting them | None |
 | Too many sets of excluded groups | Reproduced; open | Expected failure |
-| A request of 77 s | Partly fixed | Expected failure |
+| A request of 77 s | Fixed | See below |
 | Repair debt | Reproduced; bounded | Expects the excess |
 
 ## More sets of excluded groups than fit
@@ -34,11 +34,12 @@ The original run was not repeated. The simulator showed one way in which such wa
 A write for which no node expects space now [stops counting](unavailable-group-blocks-volume.md). Test:
 `outages::overwrites_block_on_full_cluster_while_queued_writes_are_refused`. The cost is that queued writes no longer gain time in which space could appear.
 
-A write for which space is expected still counts, so those waits of up to 20 s still add up. Otherwise the whole queue would have to fit within one
-timeout, and overload during reclamation would give `ENOSPC`.
+A write for which space is expected still counted at first, so waits of up to 20 s, or 60 s behind unfinished requests, added up. While a discard's commit marks were withheld, 40 such
+writes delayed an overwrite by 1,800 s. Simply not counting them would start all their timeouts at once, and overload during reclamation would give `ENOSPC`.
 
-Writes that wait for unfinished requests ask the node one at a time, and each has its own 60 s. While a discard's commit marks were withheld, 40 such
-writes delayed an overwrite by 1,800 s. `outages::overwrites_block_on_full_cluster_while_queued_writes_expect_space` is an expected failure.
+One budget had two jobs: to limit the load, and to limit the demand for space. A refused write with new blocks now moves to a second queue of 8 MiB, and its wait there counts toward no timeout.
+The overwrite then takes under 1 s (`outages::overwrites_block_on_full_cluster_while_queued_writes_expect_space`). Only a write's second plan recognizes every overwrite, so it moves at its second refusal.
+That costs each such write one more `Stage`.
 
 ## Repair debt above its limit
 
