@@ -1,5 +1,6 @@
 //! The production network: TCP with mutual TLS.
 
+mod cipher;
 mod handshake;
 mod link;
 mod link_channel;

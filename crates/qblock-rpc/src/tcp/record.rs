@@ -9,16 +9,15 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Buf;
-use rustls::crypto::cipher::{self, Iv};
+use rustls::crypto::cipher::{Iv, Nonce};
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage};
 
+use super::cipher::{CipherKey, TRAILER_BYTES};
+
 pub(super) const RECORD_HEADER_BYTES: usize = 5;
 const MAX_CONTENT_BYTES: usize = 1 << 14;
-/// The content type and the tag.
-const TRAILER_BYTES: usize = 1 + 16;
 /// Section 5.2 permits an expansion of 256 bytes by any cipher.
 pub(super) const MAX_RECORD_BYTES: usize = RECORD_HEADER_BYTES + MAX_CONTENT_BYTES + 256;
 
@@ -52,7 +51,7 @@ impl<Data: Send> KeySchedule for KernelConnection<Data> {
 
 /// One direction's key. It is not `Clone`, so no nonce is used twice.
 struct TrafficKey {
-    key: LessSafeKey,
+    key: CipherKey,
     iv: Iv,
     sequence: u64,
 }
@@ -118,13 +117,12 @@ impl TrafficKey {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             unreachable!("only TLS13_AES_128_GCM_SHA256 is configured");
         };
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(|_| Error::EncryptError)?;
-        Ok(Self { key: LessSafeKey::new(key), iv, sequence })
+        Ok(Self { key: CipherKey::new(key.as_ref())?, iv, sequence })
     }
 
     fn take_nonce(&mut self) -> Nonce {
         self.sequence += 1;
-        Nonce::assume_unique_for_key(cipher::Nonce::new(&self.iv, self.sequence - 1).0)
+        Nonce::new(&self.iv, self.sequence - 1)
     }
 }
 
@@ -169,16 +167,14 @@ impl RecordEncrypter {
         let length = ((content_bytes + TRAILER_BYTES) as u16).to_be_bytes();
         let (header, body) = output.split_at_mut(RECORD_HEADER_BYTES);
         header.copy_from_slice(&[APPLICATION_DATA, 3, 3, length[0], length[1]]);
-        let (content, trailer) = body[..content_bytes + TRAILER_BYTES].split_at_mut(content_bytes);
-        let (nonce, aad, key) = (self.key.take_nonce(), Aad::from(header), &self.key.key);
-        let result = if let Some(source) = plaintext.chunk().get(..content_bytes) {
-            (key.seal_out_of_place_scatter(nonce, aad, source, content, &[content_type], trailer))
-                .map(|()| plaintext.advance(content_bytes))
+        let (body, nonce) = (&mut body[..content_bytes + TRAILER_BYTES], self.key.take_nonce());
+        if let Some(source) = plaintext.chunk().get(..content_bytes) {
+            self.key.key.encrypt_body(nonce, header, Some(source), content_type, body)?;
+            plaintext.advance(content_bytes);
         } else {
-            plaintext.copy_to_slice(content);
-            key.seal_in_place_scatter(nonce, aad, content, &[content_type], trailer)
-        };
-        result.map_err(|_| Error::EncryptError)?;
+            plaintext.copy_to_slice(&mut body[..content_bytes]);
+            self.key.key.encrypt_body(nonce, header, None, content_type, body)?;
+        }
         Ok(RECORD_HEADER_BYTES + content_bytes + TRAILER_BYTES)
     }
 }
@@ -190,8 +186,7 @@ impl RecordDecrypter {
         // The tag covers the header, so a changed type or version fails as well.
         let (header, body) = record.split_at_mut(RECORD_HEADER_BYTES);
         let nonce = self.key.take_nonce();
-        let plaintext = (self.key.key.open_in_place(nonce, Aad::from(header), body))
-            .map_err(|_| Error::DecryptError)?;
+        let plaintext = self.key.key.decrypt_body(nonce, header, body)?;
         // Section 5.4 limits the content and its padding together.
         if plaintext.len() > MAX_CONTENT_BYTES + 1 {
             return Err(Error::PeerSentOversizedRecord);
@@ -218,7 +213,8 @@ mod tests {
 
     use super::super::handshake::tests::connect_sessions;
     use super::{
-        Aad, Error, MAX_RECORD_BYTES, RecordDecrypter, RecordEncrypter, parse_record_bytes,
+        Error, MAX_RECORD_BYTES, RecordDecrypter, RecordEncrypter, TRAILER_BYTES,
+        parse_record_bytes,
     };
 
     async fn create_client_and_server() -> [(RecordEncrypter, RecordDecrypter); 2] {
@@ -264,11 +260,12 @@ mod tests {
         let cases = [(16_384, 0, true), (1, 16_383, true), (16_385, 0, false), (1, 16_384, false)];
         for (content_bytes, padding_bytes, is_valid) in cases {
             let mut body = [vec![1; content_bytes], vec![23], vec![0; padding_bytes]].concat();
-            let length = (body.len() as u16 + 16).to_be_bytes();
+            let last_byte = body.pop().unwrap();
+            body.extend([0; TRAILER_BYTES]);
+            let length = (body.len() as u16).to_be_bytes();
             let header = [23, 3, 3, length[0], length[1]];
             let nonce = encrypter.key.take_nonce();
-            let key = &encrypter.key.key;
-            key.seal_in_place_append_tag(nonce, Aad::from(header), &mut body).unwrap();
+            encrypter.key.key.encrypt_body(nonce, &header, None, last_byte, &mut body).unwrap();
 
             let result = decrypt_message(&mut decrypter, &[&header, &body[..]].concat());
 
