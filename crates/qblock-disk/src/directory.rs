@@ -8,6 +8,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, Path, PathBuf};
 use std::rc::Rc;
 use std::str::FromStr;
+use std::time::Instant;
 
 use rustix::fs::{StatVfs, statvfs};
 use serde::de::value::{Error as ParseError, StrDeserializer};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use crate::descriptors::Descriptors;
+use crate::location::LocationCache;
 use crate::ring::{Ring, RingFile};
 use crate::thread_pool::ThreadPoolFile;
 use crate::{Disk, File, IoFuture};
@@ -43,6 +45,7 @@ struct Directory {
     path: PathBuf,
     ring: Option<Rc<Ring>>,
     files: RefCell<BTreeMap<String, Rc<Descriptors>>>,
+    location_cache: RefCell<LocationCache>,
 }
 
 /// Opens `directory`, first creating it durably and private to its owner if it does not exist.
@@ -60,7 +63,12 @@ pub fn open_disk(directory: &Path, backend: Backend) -> io::Result<Rc<dyn Disk>>
             )
             .ok(),
     };
-    Ok(Rc::new(Directory { path, ring, files: RefCell::default() }))
+    Ok(Rc::new(Directory {
+        path,
+        ring,
+        files: RefCell::default(),
+        location_cache: RefCell::default(),
+    }))
 }
 
 /// Durably creates `path` and its missing ancestors, accessible only to their owner.
@@ -102,7 +110,9 @@ impl Disk for Directory {
 
     fn check_paths(&self) -> IoFuture<()> {
         let files = self.files.borrow();
-        if files.values().all(|it| it.location.is_confirmed_by_cache()) {
+        let (mut cache, locations) =
+            (self.location_cache.borrow_mut(), files.values().map(|it| &*it.location));
+        if cache.confirm_locations(&self.path, locations, Instant::now()) {
             return Box::pin(async { Ok(()) });
         }
         let locations = Vec::from_iter(files.values().map(|it| it.location.clone()));
