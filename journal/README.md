@@ -93,6 +93,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 
 ## Volume features and tools
 
+- [data-protection](data-protection.md): Snapshot streams, schedules, the trash and mirroring, as clients of the cluster.
 - [nbd-gateway](nbd-gateway.md): The NBD server's threads and connections, resent requests, import and export.
 - [gateway-reload](gateway-reload.md): Replacing a gateway's executable under its connections; online growth; the test-only next version.
 - [flatten](flatten.md): Copying a clone's inherited blocks while its guest writes.

@@ -1,0 +1,62 @@
+# Streams, schedules, the trash and mirroring
+
+Three copies do not protect against a wrong deletion or the loss of a site. A backup needed four tools, and stored the golden image again for each clone.
+The requirement for all four features: no failure may yield a snapshot that differs from its source, and the request path gains nothing.
+
+## Decisions
+
+The rejected options were rejected by reasoning. None was built.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| How is a base recognized? | By a hash of its volume's creation, layer, name, size and time, which a copy stores. A loss changes the hash | By name: a reused name would apply an increment to other data. A random ID in each snapshot: 9 more bytes for each, and none for the existing ones |
+| What keeps a failed receive invisible? | The catalog seals the head as an unlisted snapshot, and names the receiver's session. The leader rolls back when that ends | A revert at the next attempt: the head would have partial content until then. A check of the head before the start: a writer can come between the two |
+| What has a clone changed? | `ListStripes` with a base that sees no layer. It is the only change to nodes, and an earlier node refuses it | Block status of the clone over the parent's data: 50,000 record reads for each clone of a 50 GB image |
+| Whose clock names a scheduled snapshot? | The leader's. The scheduler only asks | The scheduler's: two that disagree by a period would delete each other's snapshots |
+| Where is a deleted volume? | In its entry, under a name that no export can have | A second table, which the nodes and a rebuild would have to know |
+| Does a mirror delete the replica of a deleted volume? | No | Yes: a wrong deletion, or a wrong `--source`, would destroy the last copy |
+
+A receive starts a branch only if its base is not directly below the head. A branch in the head's chain is never pruned, so one for each cycle would add 35,000 a year to an entry.
+
+## What was wrong at first
+
+- A cycle after the final one of a planned switch took a further snapshot. If the promotion interrupted its copy, the failback saw a divergence. A synchronized replica now gets no further snapshot.
+- A clone of a mirror snapshot was never copied, because the same cycle deleted the copy of its parent first.
+- Concurrent steps renamed each other's replicas, which failed a cycle. Renames now precede the copies. A model-run script found this: it changed volumes at random,
+  killed mirrors, nodes and controllers, switched sites, and compared every volume and snapshot after each complete cycle. In its first seven runs, with 105 such cycles, 45 killed mirrors,
+  26 killed nodes or controllers and 16 switches, no content differed.
+
+## Measurements
+
+`benchmarks/data_protection.py SCENARIO`, on a development build with six nodes on tmpfs. Other work kept the 32 cores at a load of 25 to 70, so trust the bytes more than the times.
+
+| `streams`, 512 MiB, three alternating runs | MiB/s | Peak memory, MiB |
+| --- | --- | --- |
+| `volume export` | 818, 690, 706 | 92 to 98 |
+| `snapshot send` | 997, 883, 690 | 112 to 122 |
+| `volume import` | 662, 508, 730 | 155 to 166 |
+| `snapshot receive` | 624, 570, 338 | 152 to 167 |
+
+| `increments`: change of a 1 TiB volume with 512 MiB of data | Stream, bytes | `send`, s | `receive`, s |
+| --- | --- | --- | --- |
+| 3 MiB | 3,146,109 | 0.08 to 0.12 | 0.14 |
+| 30 MiB | 31,458,229 | 0.14 to 0.19 | 0.18 |
+| 300 MiB | 314,579,417 | 0.37 to 0.49 | 0.65 |
+
+The listing scans the volume's index on all nodes at once. That time grows with the stored data, not with the change, and was not measured for a volume that is full.
+
+`clones`: 200 clones of a 256 MiB image copied and stored 256 MiB, in 4.2 s. A cycle without changes took 5.2 s. A change of 3 MiB copied 3 MiB, in 7.5 s.
+
+`schedules`: 3,000 volumes with a period of 60 s, of which 100 got 2,000 requests per second. No request and no scheduled command failed.
+
+| p99 of small writes, ms, in alternating runs | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Without a schedule | 1,499 | 246 | 414 |
+| With it | 77 | 287 | 518 |
+
+The machine's load hides the effect on the p99. It needs an idle machine.
+
+Four pairs of schedulers ran in turn, with clocks that were wrong by 3 s to 400 days, and were killed. Each of 20 volumes got one snapshot in every period. The one that was 400 days behind
+refused the certificates. With a period of 10 s and `--keep 3`, each of 200 volumes had three snapshots after a minute and a killed leader.
+
+The stream's reader passed 500,000 cases of each seeded property test, including frames with valid checksums and invalid fields. No coverage-guided fuzzer has run on it.
