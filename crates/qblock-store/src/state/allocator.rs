@@ -14,7 +14,7 @@ const MAX_SEARCHED_CHUNKS: usize = 4;
 const MAX_HIGH_INDEXES: u32 = 1 << 16;
 /// A run starts at most this far above the number of used indexes, so that the high ones stay
 /// consecutive for the log.
-const MAX_RUN_DISTANCE: u32 = 256;
+const MAX_RUN_DISTANCE: u32 = 32;
 
 #[derive(Default)]
 pub(crate) struct Allocator {
@@ -131,7 +131,7 @@ impl Allocator {
 
     /// Returns `length` consecutive free indexes, if a bounded next-fit search finds them.
     pub fn find_free_run(&mut self, length: u32) -> Option<Range<u32>> {
-        let end = self.capacity.min(self.used_count + self.lent_count + MAX_RUN_DISTANCE);
+        let end = self.capacity.min(self.used_count + MAX_RUN_DISTANCE);
         let (later, earlier) = (
             self.open_chunks
                 .range(self.search_chunk..)
@@ -217,5 +217,18 @@ mod tests {
         let runs = [3, 4, 5].map(|length| allocator.find_free_run(length));
 
         assert_eq!(runs, [Some(10..13), Some(66..70), None]);
+    }
+
+    #[test]
+    fn leaves_indexes_below_a_loan_consecutive_for_next_loan() {
+        let mut allocator = Allocator::new(4000);
+        (3000..4000).for_each(|index| allocator.lend(index));
+
+        // One index of each run stays in use, as after overwrites of the others.
+        while let Some(run) = allocator.find_free_run(2) {
+            allocator.mark_used(run.start + 1);
+        }
+
+        assert_eq!(allocator.find_high_free_run(2400), 600..3000);
     }
 }
