@@ -24,10 +24,11 @@ use crate::StoreFailed;
 use crate::format::{Layout, LogBoundary, Row, RowHeader};
 use crate::state::{PatchWrite, State, TablePageWrite};
 
-/// Slots or table pages whose writes wait for one proof.
+/// Table pages whose writes wait for one proof.
 const PLANNING_BATCH_SIZE: usize = 192;
-/// Table pages that one step plans, which bounds the delay of foreground requests.
+/// Table pages and slots that one step plans, which bounds the delay of foreground requests.
 const TABLE_PAGES_PER_STEP: usize = 8;
+const SLOTS_PER_STEP: usize = 96;
 
 impl Engine {
     pub(super) async fn run_compactor(self: Rc<Self>) -> Result<(), StoreFailed> {
@@ -67,7 +68,9 @@ impl Engine {
     }
 
     async fn compact_log(&self) -> Result<(), StoreFailed> {
+        // Foreground requests run between the steps that scan the overlay.
         let tail = self.update_state(State::start_compaction);
+        yield_now().await;
         let checkpoint = try_join(self.write_table(tail), self.write_patches(tail)).await?.0;
         let has_checkpoint = checkpoint.is_some();
         let checkpoint = Vec::from_iter(checkpoint);
@@ -109,9 +112,8 @@ impl Engine {
     }
 
     async fn write_patches(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
-        yield_now().await;
         let row_indexes = self.state().list_expiring_slots(tail);
-        for row_indexes in row_indexes.chunks(PLANNING_BATCH_SIZE) {
+        for row_indexes in row_indexes.chunks(SLOTS_PER_STEP) {
             yield_now().await;
             let writes = self.state().plan_patch_writes(tail, row_indexes);
             self.write_patch_batch(&writes).await?;
@@ -156,6 +158,7 @@ impl Engine {
     /// Returns that page, with `tail` as its checkpoint, unless the table is unchanged. It is written
     /// last, so a concurrent copy of the file that has the checkpoint also has the rows.
     async fn write_table(&self, tail: LogBoundary) -> Result<Option<Extent>, StoreFailed> {
+        yield_now().await;
         let page_indexes = self.state().list_expiring_table_pages(tail);
         let is_map_changed = self.state().has_map_pages_before(tail.position);
         if page_indexes.is_empty() && !is_map_changed {

@@ -76,17 +76,17 @@ impl State {
         let truncation_bytes = (step_bytes + shortage_bytes).max(MIN_TRUNCATION_BYTES);
         let tail = self.log.find_boundary(self.log.get_tail().position + truncation_bytes);
         let expiring: Vec<&ResidentEntry> = (self.log.overlay.resident.values())
-            .filter(|resident| resident.position < tail.position)
+            .take_while(|resident| resident.position < tail.position)
             .collect();
         let encoded_bytes: u64 = expiring.iter().map(|resident| resident.encoded_bytes).sum();
         // Padding, a proof and a recovery's frames must fit as well. They may not after a crash
         // that followed this step; the entries before that step's tail are then appended already.
         if encoded_bytes + 4 * PAGE_BYTES as u64 > self.log.count_free_bytes()
-            && let Some(position) = expiring.iter().map(|resident| resident.position).min()
+            && let Some(oldest) = expiring.first()
         {
-            return self.log.find_boundary(position);
+            return self.log.find_boundary(oldest.position);
         }
-        let entries: Vec<_> = expiring.iter().map(|resident| *resident.entry.clone()).collect();
+        let entries: Vec<_> = expiring.iter().map(|resident| resident.entry.clone()).collect();
         for entry in entries {
             self.log.append(entry);
         }

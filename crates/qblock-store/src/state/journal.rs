@@ -96,7 +96,7 @@ impl State {
     }
 
     pub fn get_snapshot_location(&self) -> Option<SnapshotLocation> {
-        match *self.log.overlay.resident.get(&ResidentKey::JournalSnapshot)?.entry {
+        match self.log.overlay.resident.get(&ResidentKey::JournalSnapshot)?.entry {
             LogEntry::ReplaceJournal { location, .. } => location,
             _ => None,
         }

@@ -4,8 +4,9 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use hashlink::LinkedHashMap;
 use qblock_protocol::{BlockKey, PageMask, Pages, Version};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::LogSequence;
 use crate::format::{Checksums, LogEntry, PendingPayload, Row, RowHeader, RowIndex, SlotIndex};
@@ -64,7 +65,7 @@ pub(crate) enum ResidentKey {
 
 /// An entry that is stored only in the log. Compaction appends it again before truncating it.
 pub(crate) struct ResidentEntry {
-    pub entry: Box<LogEntry>,
+    pub entry: LogEntry,
     pub position: u64,
     pub encoded_bytes: u64,
 }
@@ -73,7 +74,8 @@ pub(crate) struct ResidentEntry {
 pub(crate) struct Overlay {
     pub rows: FxHashMap<RowIndex, DirtyRow>,
     pub slots: FxHashMap<RowIndex, DirtySlot>,
-    pub resident: FxHashMap<ResidentKey, ResidentEntry>,
+    /// In the order of their positions.
+    pub resident: LinkedHashMap<ResidentKey, ResidentEntry, FxBuildHasher>,
     /// Encoded length of the resident pending versions.
     pub pending_bytes: u64,
     /// Encoded length of the resident journal entries.
@@ -89,14 +91,13 @@ impl Overlay {
     pub fn list_resident_entries(&self) -> Vec<&LogEntry> {
         let mut entries = Vec::from_iter(&self.resident);
         entries.sort_unstable_by_key(|&(key, _)| key);
-        entries.into_iter().map(|(_, resident)| &*resident.entry).collect()
+        entries.into_iter().map(|(_, resident)| &resident.entry).collect()
     }
 
     /// Frees the capacity that a burst left behind, which every scan would visit.
     pub fn release_capacity(&mut self) {
         self.rows.shrink_to(4 * self.rows.len());
         self.slots.shrink_to(4 * self.slots.len());
-        self.resident.shrink_to(4 * self.resident.len());
     }
 
     /// Applies `entry`, which has `sequence` and is in the frame at `position`.
@@ -136,7 +137,7 @@ impl Overlay {
                 ResidentKey::JournalSnapshot
             }
         };
-        let (entry, encoded_bytes) = (Box::new(entry), encoded_bytes as u64);
+        let encoded_bytes = encoded_bytes as u64;
         self.set_resident(resident_key, Some(ResidentEntry { entry, position, encoded_bytes }));
     }
 
@@ -171,7 +172,7 @@ impl Overlay {
     ) {
         // In recovery the patch can precede the log's tail. Its pages are then in the slot.
         if let Some(resident) = self.resident.get(&resident_key)
-            && let LogEntry::PutPending { pending, .. } = &*resident.entry
+            && let LogEntry::PutPending { pending, .. } = &resident.entry
             && let PendingPayload::Patch { changed, pages, .. } = &pending.payload
         {
             let empty_slot = DirtySlot { slot_index, fragments: Vec::new(), oldest_position: 0 };
@@ -207,10 +208,13 @@ impl Overlay {
     }
 
     fn remove_journal_records(&mut self, record_indexes: Range<u64>) {
-        let removed = self.resident.extract_if(|key, _| {
-            matches!(key, ResidentKey::JournalRecord(index) if record_indexes.contains(index))
+        self.resident.retain_with_order(|key, resident| {
+            let is_removed =
+                matches!(key, ResidentKey::JournalRecord(index) if record_indexes.contains(index));
+            self.journal_bytes -= if is_removed { resident.encoded_bytes } else { 0 };
+            !is_removed
         });
-        self.journal_bytes -= removed.map(|(_, resident)| resident.encoded_bytes).sum::<u64>();
+        self.resident.shrink_to_fit();
     }
 
     fn set_resident(&mut self, key: ResidentKey, new: Option<ResidentEntry>) {
