@@ -13,6 +13,9 @@ use crate::format::{LogBoundary, LogEntry, ROWS_PER_PAGE, Row, RowIndex, SlotInd
 
 /// One compaction truncates at least this much, and at least an eighth of the log.
 const MIN_TRUNCATION_BYTES: u64 = 96 << 10;
+/// Passes that truncate a long log once, and how many of them it keeps free.
+const PASSES_PER_CYCLE: u64 = 32;
+const FREE_PASS_COUNT: u64 = 3;
 const MIN_BATCH_WRITES: usize = 2;
 const MAX_BATCH_WRITES: usize = 96;
 /// A table page with fewer dirty rows is not worth a write while they can be logged again.
@@ -39,7 +42,7 @@ pub(crate) struct TablePageWrite {
 
 impl State {
     pub fn is_compaction_due(&self) -> bool {
-        !self.log.has_space(self.get_max_grant_bytes())
+        !self.log.has_space(self.get_free_space_target())
             || self.log.overlay.rows.len() > 2 * self.get_dirty_row_budget()
             || self.count_excess_lent_slots() > 0
             || self.log.get_tail().position < self.min_tail_position
@@ -52,7 +55,7 @@ impl State {
         let spare_rows = (4 * row_budget).saturating_sub(self.log.overlay.rows.len());
         // 1 when compaction becomes due, and 0 when no mutation fits.
         let headroom = f64::min(
-            self.log.count_available_bytes() as f64 / self.get_max_grant_bytes() as f64,
+            self.log.count_available_bytes() as f64 / self.get_free_space_target() as f64,
             spare_rows as f64 / (2 * row_budget) as f64,
         )
         .min(self.compute_slot_headroom());
@@ -72,7 +75,8 @@ impl State {
         // A pass has a fixed cost in syncs, so one that starts late truncates more.
         let shortage_bytes =
             self.get_max_grant_bytes().saturating_sub(self.log.count_available_bytes());
-        let step_bytes = (self.log.log_bytes() / 8).max(self.log.capacity_bytes() / 32);
+        let step_bytes =
+            (self.log.log_bytes() / 8).max(self.log.capacity_bytes() / PASSES_PER_CYCLE);
         let truncation_bytes = (step_bytes + shortage_bytes).max(MIN_TRUNCATION_BYTES);
         let tail = self.log.find_boundary(self.log.get_tail().position + truncation_bytes);
         let expiring: Vec<&ResidentEntry> = (self.log.overlay.resident.values())
@@ -105,7 +109,7 @@ impl State {
     }
 
     /// Returns the committed pages of `row_indexes` that are logged before `tail`. Later pages that
-    /// adjoin them are included, because they need no request of their own.
+    /// adjoin them are included if they are proven, because they need no request of their own.
     pub fn plan_patch_writes(
         &self,
         tail: LogBoundary,
@@ -114,11 +118,15 @@ impl State {
         let mut writes = Vec::new();
         for &row_index in row_indexes {
             let Some(slot) = self.log.overlay.slots.get(&row_index) else { continue };
-            let collect_pages = |before_position| {
-                let fragments = slot.fragments.iter().filter(|old| old.position < before_position);
-                fragments.fold(PageMask::EMPTY, |mask, fragment| mask | fragment.current)
-            };
-            let selection = extend_runs(collect_pages(tail.position), collect_pages(u64::MAX));
+            let (mut expiring, mut available) = (PageMask::EMPTY, PageMask::EMPTY);
+            for fragment in &slot.fragments {
+                if fragment.position < tail.position {
+                    expiring = expiring | fragment.current;
+                } else if fragment.sequence <= self.log.get_proven_sequence() {
+                    available = available | fragment.current;
+                }
+            }
+            let selection = extend_runs(expiring, expiring | available);
             let fragments = slot.fragments.iter();
             let selected = fragments.filter(|fragment| !(fragment.current & selection).is_empty());
             writes.extend(selected.map(|fragment| PatchWrite {
@@ -254,6 +262,13 @@ impl State {
 
     pub(super) fn get_max_grant_bytes(&self) -> u64 {
         self.log.log_bytes() / 4
+    }
+
+    /// Returns the available bytes below which compaction is due. A pass frees its space only at its
+    /// end, so with less than a few passes' worth, each would end in a burst of writes.
+    pub(super) fn get_free_space_target(&self) -> u64 {
+        self.get_max_grant_bytes()
+            .max(self.log.capacity_bytes() / PASSES_PER_CYCLE * FREE_PASS_COUNT)
     }
 
     /// Returns the number of dirty rows that may be logged again. They take under a fifth of the log.

@@ -78,7 +78,7 @@ impl State {
             self.loan.last_shortage = None;
             return None;
         }
-        if self.log.has_space(self.get_max_grant_bytes()) {
+        if self.log.has_space(self.get_free_space_target()) {
             return None;
         }
         let position = self.log.get_head().position;

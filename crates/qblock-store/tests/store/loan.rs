@@ -169,3 +169,32 @@ fn keeps_patches_after_power_loss_at_any_step_of_returning_slots() {
         }
     });
 }
+
+#[test]
+fn makes_no_steady_writer_wait_for_compaction_of_long_log() {
+    run_test(async {
+        let (disk, block_count, max_borrowed_slots) = (MemoryDisk::new(1), 1000, 192);
+        let config = StoreConfig { max_borrowed_slots, ..create_config(2 * block_count) };
+        let (store, _) = open_store(&disk, config).await;
+        for key in (0..block_count).map(create_key) {
+            write_block(&store, key, 1).await.unwrap();
+        }
+        disk.set_latency(Duration::from_millis(1)..=Duration::from_millis(1));
+        let patch_all_blocks = async |sequence| {
+            for key in (0..block_count).map(create_key) {
+                let changed = PageMask::from_range(0..PATCH_PAGES);
+                let patch = create_patch(key, sequence - 1, changed, sequence);
+                write_content(&store, key, sequence, Some(patch)).await.unwrap();
+            }
+            store.get_counters()
+        };
+        patch_all_blocks(2).await;
+        let before = patch_all_blocks(3).await;
+        assert_eq!(store.count_borrowed_slots(), max_borrowed_slots);
+
+        let after = patch_all_blocks(4).await;
+
+        assert!(after.patch_written_bytes > before.patch_written_bytes);
+        assert_eq!(after.log_wait_count, before.log_wait_count);
+    });
+}
