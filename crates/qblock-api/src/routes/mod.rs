@@ -77,34 +77,37 @@ async fn get_document(Extension(DocumentJson(json)): Extension<DocumentJson>) ->
 }
 
 /// Implements a `PUT`: runs `create` unless `find_equal` finds the object in the cached state with the
-/// requested values. `find_equal` fails if it has others.
+/// requested values. `find_equal` fails if it has others. `volume_name` is the entry that holds the object,
+/// and `None` stands for the pools.
 ///
 /// A request that is repeated after any failure thus has one effect, without a key that could expire.
 async fn create_once<T>(
     admin: &Admin,
+    volume_name: Option<&str>,
     find_equal: impl AsyncFn() -> ApiResult<Option<T>>,
     create: impl Future<Output = Result<(), AdminError>>,
 ) -> ApiResult<(StatusCode, Json<T>)> {
-    if let Some(report) = find_equal().await? {
-        return Ok((StatusCode::OK, report.into()));
-    }
-    let failure = create.await.err().map(Failure::from);
-    match &failure {
-        // A concurrent request has created it.
-        Some(failure) if failure.code() == ErrorCode::AlreadyExists => {
-            admin.merge_leader_state().await?
-        }
-        Some(failure) => return Err(failure.clone()),
-        None => {}
-    }
-    match (find_equal().await?, failure) {
-        (Some(report), None) => Ok((StatusCode::CREATED, report.into())),
-        (Some(report), Some(_)) => Ok((StatusCode::OK, report.into())),
-        (None, Some(failure)) => Err(failure),
-        (None, None) => {
-            Err(Failure::new(ErrorCode::NotFound, "it was created, and has been deleted since"))
-        }
-    }
+    let report = match find_equal().await? {
+        Some(report) => report,
+        None => match create.await.map_err(Failure::from) {
+            Ok(()) => {
+                let message = "it was created, and has been deleted since";
+                let report =
+                    find_equal().await?.ok_or(Failure::new(ErrorCode::NotFound, message))?;
+                return Ok((StatusCode::CREATED, report.into()));
+            }
+            // A concurrent request can have created it.
+            Err(failure) if failure.code() == ErrorCode::AlreadyExists => {
+                admin.merge_leader_state().await?;
+                find_equal().await?.ok_or(failure)?
+            }
+            Err(failure) => return Err(failure),
+        },
+    };
+    let volume_id =
+        volume_name.and_then(|name| Some(admin.cluster().state().find_volume(name)?.volume_id));
+    admin.store_cached_entries(volume_id).await?;
+    Ok((StatusCode::OK, report.into()))
 }
 
 /// Fails with the name of the first field for which `is_equal` is false.

@@ -130,11 +130,7 @@ async fn create_pool(
             check_equal_values("pool", &name, &[("quota_bytes", is_equal)]).map(|()| report)
         };
         let create = run_command(&admin, &name, PoolCommand::Create { quota_bytes });
-        let (status, report) = create_once(&admin, find_equal, create).await?;
-        if status == StatusCode::OK {
-            admin.store_cached_entries(None).await?;
-        }
-        Ok((status, report))
+        create_once(&admin, None, find_equal, create).await
     };
     session.run_handler(handler).await
 }

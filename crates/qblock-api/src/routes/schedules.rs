@@ -113,11 +113,7 @@ async fn create_schedule(
         };
         let create =
             admin.create_schedule(&name, &pool, Duration::from_secs(period_seconds), keep_count);
-        let (status, report) = create_once(&admin, find_equal, create).await?;
-        if status == StatusCode::OK {
-            admin.store_cached_entries(None).await?;
-        }
-        Ok((status, report))
+        create_once(&admin, None, find_equal, create).await
     };
     session.run_handler(handler).await
 }

@@ -102,14 +102,7 @@ async fn create_snapshot(
                 .map(|it| SnapshotReport::new(&admin, &volume, it)))
         };
         let command = VolumeCommand::CreateSnapshot { snapshot_name: snapshot_name.clone() };
-        let (status, report) =
-            create_once(&admin, find_equal, admin.change_volume(&name, command)).await?;
-        if status == StatusCode::OK {
-            admin
-                .store_cached_entries(Some(admin.find_cached_volume(&name).await?.volume_id))
-                .await?;
-        }
-        Ok((status, report))
+        create_once(&admin, Some(&name), find_equal, admin.change_volume(&name, command)).await
     };
     session.run_handler(handler).await
 }

@@ -206,10 +206,7 @@ async fn create_volume(
             };
             admin.clone_snapshot(volume, snapshot, &name, is_multi_attach, pool.clone()).await
         };
-        let (status, report) = create_once(&admin, find_equal, create).await?;
-        if status == StatusCode::OK {
-            admin.store_cached_entries(Some(report.volume_id)).await?;
-        }
+        let (status, report) = create_once(&admin, Some(&name), find_equal, create).await?;
         Ok((status, [(header::ETAG, report.etag.clone())], report))
     };
     session.run_handler(handler).await
