@@ -89,6 +89,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [logged-effects](logged-effects.md): The Raft log holds effects, not commands. **Partly replaced:** whole volume entries, by [catalog-deltas](catalog-deltas.md).
 - [catalog-deltas](catalog-deltas.md): Updates and logs omit a volume's unchanged snapshots; the catalog's limit is a size.
 - [tagged-encoding](tagged-encoding.md): A field mask before each stored struct.
+- [api-and-operators](api-and-operators.md): Where an operator's limits are enforced, repeated HTTP requests, and the libvirt hook.
 - [access-control](access-control.md): Revocation, enrollment and renewal of certificates.
 
 ## Volume features and tools
