@@ -108,6 +108,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [flow-control](flow-control.md): Windows per volume and per connection.
 - [standing-queues](standing-queues.md): Windows that cost nothing without a standing queue.
 - [waits-behind-slow-members](waits-behind-slow-members.md): The order of third copies and required requests, and a gateway's memory under overload.
+- [silent-members](silent-members.md): A search for requests that wait for a silent member although two others answer.
 - [lagging-member](lagging-member.md): Commit marks and a backlog limit for a lagging member. **Partly replaced:** the backlog limit, by [flow-control](flow-control.md).
 - [write-pacing](write-pacing.md): Sending a large write in consecutive parts. **Replaced** by [flow-control](flow-control.md).
 

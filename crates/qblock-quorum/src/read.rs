@@ -11,11 +11,11 @@ use qblock_protocol::proposer::{ReadDecision, ReadStep, decide_read_step, get_la
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockKey, BlockState, LayerId, Member, NodeId, PageMask, Pages,
-    QUORUM_SIZE, REPLICA_COUNT, Record, RecordKind, VolumeEntry, VolumeId,
+    QUORUM_SIZE, REPLICA_COUNT, Record, RecordKind, VolumeEntry, VolumeId, guard,
 };
 use qblock_rpc::{FlowStatus, RpcError};
 use smallvec::SmallVec;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::successor::SuccessorSearch;
 use crate::{Cluster, QuorumError, Resolution, VoteContext, VoterPosition, Votes, WitnessPolicy};
@@ -24,6 +24,8 @@ use crate::{Cluster, QuorumError, Resolution, VoteContext, VoterPosition, Votes,
 const HEDGE_LATENCY_FACTOR: u32 = 4;
 /// Bounds the time that a paused member adds to a read, also while the others are saturated.
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(25);
+/// Silence of a voter after which a read that awaits its certificate also asks the other members.
+const CERTIFICATE_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// A member in another rack counts as having this many additional pending calls.
 const REMOTE_RACK_CALL_COUNT: usize = 4;
 
@@ -99,6 +101,8 @@ struct ReadRound<'a> {
     positions: SmallVec<[VoterPosition; REPLICA_COUNT]>,
     /// Members that were asked for pages. Omitted pages mean zeros only in their replies.
     page_sources: SmallVec<[Member; REPLICA_COUNT]>,
+    /// Whether it runs beside an earlier round that waits for its certificate.
+    is_hedge: bool,
 }
 
 impl Cluster {
@@ -173,37 +177,7 @@ impl Cluster {
         top_layer_id: LayerId,
         queries: &[BlockQuery],
     ) -> Result<Vec<BlockValue>, QuorumError> {
-        let mut round = ReadRound {
-            cluster: self,
-            context,
-            top_layer_id,
-            queries,
-            replies: SmallVec::new(),
-            positions: SmallVec::new(),
-            page_sources: SmallVec::new(),
-        };
-        let result = round.collect_replies().await;
-        self.record_attempt(context.group_id, &result);
-        result?;
-        let indexes = 0..queries.len();
-        match indexes.clone().map(|index| round.get_value(index)).collect() {
-            Some(values) => Ok(values),
-            // Boxed to keep the future of the common case small.
-            None => {
-                Box::pin(async {
-                    if indexes
-                        .clone()
-                        .any(|index| round.decide_read(index).step == ReadStep::RaiseFloor)
-                    {
-                        round.raise_floors().await?;
-                        round.collect_replies().await?;
-                    }
-                    try_join_all(indexes.map(|index| round.complete_or_supersede_block(index)))
-                        .await
-                })
-                .await
-            }
-        }
+        ReadRound::new(self, context, top_layer_id, queries).read_values().await
     }
 
     /// Returns `false` if `third` is as busy as the `asked` members, so that a hedge would only
@@ -240,7 +214,41 @@ impl Cluster {
     }
 }
 
-impl ReadRound<'_> {
+impl<'a> ReadRound<'a> {
+    fn new(
+        cluster: &'a Rc<Cluster>,
+        context: &'a VoteContext,
+        top_layer_id: LayerId,
+        queries: &'a [BlockQuery],
+    ) -> Self {
+        let (replies, positions, page_sources, is_hedge) = Default::default();
+        Self { cluster, context, top_layer_id, queries, replies, positions, page_sources, is_hedge }
+    }
+
+    async fn read_values(&mut self) -> Result<Vec<BlockValue>, QuorumError> {
+        let result = self.collect_replies().await;
+        self.cluster.record_attempt(self.context.group_id, &result);
+        result?;
+        let indexes = 0..self.queries.len();
+        match indexes.clone().map(|index| self.get_value(index)).collect() {
+            Some(values) => Ok(values),
+            // Boxed to keep the future of the common case small.
+            None => {
+                Box::pin(async {
+                    if indexes
+                        .clone()
+                        .any(|index| self.decide_read(index).step == ReadStep::RaiseFloor)
+                    {
+                        self.raise_floors().await?;
+                        self.collect_replies().await?;
+                    }
+                    try_join_all(indexes.map(|index| self.complete_or_supersede_block(index))).await
+                })
+                .await
+            }
+        }
+    }
+
     /// Asks one member for records and pages and another for the records. Asks the third if one of
     /// them fails or is late, or if its reply may save a write-back or resolution.
     async fn collect_replies(&mut self) -> Result<(), QuorumError> {
@@ -412,9 +420,12 @@ impl ReadRound<'_> {
     async fn complete_or_supersede_block(&self, index: usize) -> Result<BlockValue, QuorumError> {
         let Self { cluster, context, top_layer_id, .. } = *self;
         let ReadDecision { step, absence_voter_mask } = self.decide_read(index);
-        if absence_voter_mask != 0 && step != ReadStep::RaiseFloor {
-            self.certify_replies(|reply_index| absence_voter_mask & (1 << reply_index) != 0)
-                .await?;
+        let is_selected = |reply_index: usize| absence_voter_mask & (1 << reply_index) != 0;
+        if absence_voter_mask != 0
+            && step != ReadStep::RaiseFloor
+            && let Some(value) = self.certify_replies(index, is_selected).await?
+        {
+            return Ok(value);
         }
         let completion = self.complete_block(index, step);
         let Some(lower_bound) = step.get_highest_ballot() else {
@@ -425,19 +436,54 @@ impl ReadRound<'_> {
         search.race_with(completion).await
     }
 
-    /// Stores the positions of the replies whose index `is_selected`.
+    /// Stores the positions of the replies whose index `is_selected`. Returns the value of the block
+    /// at `index` instead, if a voter falls silent and another read completes first.
     async fn certify_replies(
         &self,
+        index: usize,
         is_selected: impl Fn(usize) -> bool,
-    ) -> Result<(), QuorumError> {
+    ) -> Result<Option<BlockValue>, QuorumError> {
         let Self { cluster, context, .. } = *self;
         let voters = (0..self.positions.len()).filter(|&index| is_selected(index));
         let voters = Vec::from_iter(voters.map(|index| self.positions[index]));
-        cluster.certify_votes(&voters, context.witness_policy).await.map(drop).map_err(|source| {
+        let may_hedge = !self.is_hedge && guard!("stall.read-hedges-certificate");
+        let result = tokio::select! {
+            biased;
+            result = cluster.certify_votes(&voters, context.witness_policy) => result,
+            value = self.read_without_silent_voter(index, &voters), if may_hedge => return Ok(Some(value)),
+        };
+        result.map(|_| None).map_err(|source| {
             // A node whose disk hangs still answers reads, so the next attempt must avoid it.
             cluster.mark_node_slow(source.holder_id());
             cluster.create_uncertified_error(context.group_id, source)
         })
+    }
+
+    /// Reads the block again once one of `voters` has stored no position for a delay. That doubles, so
+    /// that slow disks cause few reads.
+    async fn read_without_silent_voter(
+        &self,
+        index: usize,
+        voters: &[VoterPosition],
+    ) -> BlockValue {
+        let Self { cluster, context, top_layer_id, queries, .. } = *self;
+        let mut delay = CERTIFICATE_HEDGE_DELAY;
+        loop {
+            sleep(delay).await;
+            let node_ids = voters.iter().map(|voter| voter.member.node_id);
+            let silences = node_ids.map(|node_id| (cluster.get_holder_silence(node_id), node_id));
+            if let Some((silence, node_id)) = silences.max()
+                && silence >= CERTIFICATE_HEDGE_DELAY
+            {
+                cluster.mark_node_slow(node_id);
+                let round = ReadRound::new(cluster, context, top_layer_id, &queries[index..=index]);
+                let mut round = ReadRound { is_hedge: true, ..round };
+                if let Ok(mut values) = Box::pin(round.read_values()).await {
+                    return values.remove(0);
+                }
+            }
+            delay *= 2;
+        }
     }
 
     /// Obtains the certificate, write-back, resolution or payload that the block needs.
@@ -459,7 +505,10 @@ impl ReadRound<'_> {
             }
             ReadStep::Certify(layer_id, BlockState { ballot, record, .. }) => {
                 let states = self.get_states(index, layer_id);
-                self.certify_replies(|reply_index| states[reply_index].1.ballot == ballot).await?;
+                let is_selected = |reply_index: usize| states[reply_index].1.ballot == ballot;
+                if let Some(value) = self.certify_replies(index, is_selected).await? {
+                    return Ok(value);
+                }
                 (layer_id, Resolution { ballot, record, pages: None })
             }
             ReadStep::WriteBack(layer_id, tally) => {

@@ -32,6 +32,7 @@ use crate::write_back::raise_credit_window;
 mod changes;
 mod incomplete;
 mod leader;
+mod silent_voter;
 mod unchanged_blocks;
 
 /// Shorter than any timeout after which a client continues without a reply.
