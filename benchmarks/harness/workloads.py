@@ -9,6 +9,7 @@ from harness.fio import (
     COMMON_OPTIONS,
     FIO_COMMAND,
     VERIFICATION_OPTIONS,
+    Target,
     Workload,
     create_nbd_target,
     run_workload,
@@ -23,13 +24,19 @@ WORKLOAD_FILES = {
 }
 
 
+def create_clones(cluster: QblockCluster) -> list[Target]:
+    """Creates the clones that the job files name, from the last filled volume."""
+    snapshot_name = f"volume{VOLUME_COUNT - 1}@golden"
+    cluster.run("snapshot", "create", snapshot_name)
+    names = [f"clone{index}" for index in range(VOLUME_COUNT)]
+    for name in names:
+        cluster.run("volume", "clone", snapshot_name, name)
+    return [create_nbd_target(cluster.get_uri(name)) for name in names]
+
+
 def measure_workloads(directory: Path, options: RunOptions) -> Iterator[Measurement]:
     with start_qblock(options.program, directory, options.layout) as cluster:
-        targets = create_filled_volumes(cluster, options.layout)
-        cluster.run("snapshot", "create", f"volume{VOLUME_COUNT - 1}@golden")
-        for index in range(VOLUME_COUNT):
-            cluster.run("volume", "clone", f"volume{VOLUME_COUNT - 1}@golden", f"clone{index}")
-            targets.append(create_nbd_target(cluster.get_uri(f"clone{index}")))
+        targets = create_filled_volumes(cluster, options.layout) + create_clones(cluster)
         for name, path in WORKLOAD_FILES.items():
             if options.is_selected(name):
                 yield run_job_file(cluster, path, options.duration_seconds)
