@@ -21,6 +21,9 @@ use super::{
 use crate::service::listen_for_termination;
 use crate::units::{format_size, parse_name};
 
+/// No read starts while the writer's queue is full, so it holds several reads.
+const MAX_QUEUED_BLOCKS: usize = 64;
+
 #[derive(clap::Args)]
 pub struct ExportOptions {
     /// A volume that has a writer is exported through a temporary snapshot
@@ -148,7 +151,7 @@ async fn write_image(
     size_bytes: u64,
     check: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    let (sender, chunks) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
+    let (sender, chunks) = mpsc::channel(MAX_QUEUED_BLOCKS);
     let write_chunks = run_on_thread(move || Ok(writer.write_chunks(chunks)?));
     let (write_result, read_result) =
         tokio::join!(write_chunks, read_chunks(volume, size_bytes, sender, check));

@@ -2,18 +2,21 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, IsTerminal, Read, Seek, SeekFrom, Write};
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::OFlags;
+use rustix::fs::{Advice, OFlags, fadvise};
 use tempfile::TempPath;
 use tokio::sync::mpsc;
 
 use super::{Chunk, MAX_CHUNK_BYTES, is_standard_stream};
 
 const EXISTS_MESSAGE: &str = "it already exists; pass --force to overwrite it";
+const WRITE_BACK_BYTES: u64 = 8 << 20;
 
 pub enum ImageWriter {
     /// A new regular file, in which unwritten ranges are holes.
@@ -88,27 +91,37 @@ impl ImageWriter {
 
     /// Writes `chunks`, which must ascend. The last one ends at the end of the image, and may be empty.
     pub fn write_chunks(self, mut chunks: mpsc::Receiver<Chunk>) -> io::Result<()> {
-        let mut position = 0;
-        let file = match self {
-            Self::Sparse(file) => {
-                while let Some(Chunk { offset, data }) = chunks.blocking_recv() {
-                    file.write_all_at(&data, offset)?;
-                    position = offset + data.len() as u64;
-                }
-                file.set_len(position)?;
-                return file.sync_all();
-            }
-            Self::Sequential(file) => file,
-        };
-        let mut output = BufWriter::with_capacity(MAX_CHUNK_BYTES, &file);
+        let (Self::Sparse(file) | Self::Sequential(file)) = &self;
+        let is_sparse = matches!(self, Self::Sparse(_));
+        let is_synced = is_sparse || file.metadata()?.file_type().is_block_device();
+        let mut output = BufWriter::with_capacity(MAX_CHUNK_BYTES, file);
+        let (mut position, mut write_back_position) = (0, 0);
         while let Some(Chunk { offset, data }) = chunks.blocking_recv() {
-            io::copy(&mut io::repeat(0).take(offset - position), &mut output)?;
+            if is_sparse && offset > position {
+                output.seek(SeekFrom::Start(offset))?;
+            } else {
+                io::copy(&mut io::repeat(0).take(offset - position), &mut output)?;
+            }
             output.write_all(&data)?;
             position = offset + data.len() as u64;
+            let written_position = position - output.buffer().len() as u64;
+            if is_synced && written_position >= write_back_position + WRITE_BACK_BYTES {
+                start_write_back(file, write_back_position..written_position);
+                write_back_position = written_position;
+            }
         }
         output.flush()?;
-        if file.metadata()?.file_type().is_block_device() { file.sync_all() } else { Ok(()) }
+        if is_sparse {
+            file.set_len(position)?;
+        }
+        if is_synced { file.sync_all() } else { Ok(()) }
     }
+}
+
+/// Makes the disk write `range` while the next one is read, instead of during the final sync. That sync
+/// reports any error.
+fn start_write_back(file: &File, range: Range<u64>) {
+    fadvise(file, range.start, NonZeroU64::new(range.end - range.start), Advice::DontNeed).ok();
 }
 
 /// Refuses a device that is mounted or has fewer than `size_bytes`, before anything is written.
