@@ -58,3 +58,33 @@ In the first run, at 1 GB/s and with ten dead nodes, it refused the first host f
 | **`ReportPosition` calls** | | 0 | 1.25; 0.4 |
 
 About a quarter of the writes store positions, with six calls that nothing shares: a gateway sends each node about one request per second. Overload raises that to 2.0 calls per request, which adds to the overload.
+
+## When a write should store positions
+
+The next question needs the same machines, because it depends on their delays and on their slow members: do [forwarded positions](position-reports.md), a later or an earlier start of a
+witness round, and the choice of faster witnesses close the gap to 0.2.0?
+
+Sixty other machines ran one profiling build, 45% full, in which all processes changed the variant every 2 s (`experiments/witness-round-variants.patch`). They were slower: the median one had 12% steal.
+Each cell is the median over 6 or 8 seconds of the median machine. The p99 of one variant varies by a factor of two between its seconds. *t* is the time of the second vote.
+
+| Wait for the third vote | 0.5 GB/s: `StorePositions` per request; p50; p99 | 1 GB/s | Peak: MB/s; calls; p50; p99 |
+| --- | --- | --- | --- |
+| *t*, from 6 to 25 ms, without forwarding (8c19da7f) | 1.65; 18.2; 108 | 1.92; 32.5; 255 | 1,589; 1.42; 59; 235 |
+| The same with forwarding, as in all further rows | 1.77; 20.2; 120 | 1.93; 34.9; 262 | 1,580; 1.31; 60; 227 |
+| Also the witnesses with the lowest latency first, as in the next five rows | 1.72; 17.6; 124 | 1.94; 31.9; 256 | 1,504; 1.44; 61; 255 |
+| 2*t*, up to 300 ms | 1.22; 17.0; 147 | 1.38; 29.2; 260 | 1,649; 0.77; 53; 270 |
+| The same, but no wait for a member whose last replies took longer | 1.91; 18.2; 226 | 1.72; 31.9; 232 | 1,584; 1.08; 56; 283 |
+| 4*t* | 0.82; 17.2; 186 | 0.93; 26.3; 285 | 1,651; 0.52; 53; 276 |
+| 4*t*, and no wait for such a member | 1.12; 16.9; 133 | 1.25; 26.3; 243 | 1,613; 0.69; 52; 325 |
+| The same, asking all three witnesses at once | 1.42; 16.1; 149 | 1.70; 27.9; 269 | 1,662; 0.76; 56; 271 |
+| Always 300 ms | 0.24; 16.3; 331 | 0.53; 22.8; 367 | 1,679; 0.38; 50; 307 |
+
+**Wrong guess: no variant lowers the p99.** Fewer rounds lower the median by up to a third and raise the peak by up to 6%, and the p99 pays for it. A gateway hears from a node about once per second, so the node's last latency
+predicts little. 2*t* also made a simulated write beside a paused member take 54 ms, where its test permits 50.
+
+The wait therefore remains *t*, and only its upper bound rises from 25 to 300 ms. That changes nothing until the second vote takes 25 ms, and then keeps an overload from starting more rounds. It was not measured by itself.
+
+## `maintenance check`
+
+The check has every gateway open a new TLS connection to every node. All 35,400 started at once and in the same order, so each gateway had 600 handshakes in one queue with a timeout of 5 s. One overloaded gateway
+reported most nodes as unreachable, and the median machine's p99 tripled for two seconds of each check. The probes now start 5 ms apart, from a random node.

@@ -25,9 +25,11 @@ use crate::{CertificateError, Cluster, is_covered};
 
 /// After its second vote, a decision waits for the third as long as it has taken so far, within these
 /// bounds. It then stores the voters' positions, and takes whichever completes first. Their syncs
-/// would add to a short queue of the disks; see `journal/third-vote.md`.
+/// would add to a queue of the disks, and so to an overload; see `journal/third-vote.md`.
 const THIRD_VOTE_DELAY: (Duration, Duration) =
-    (Duration::from_millis(6), Duration::from_millis(25));
+    (Duration::from_millis(6), Duration::from_millis(300));
+/// A member whose silence began this long before a decision is not awaited.
+const MAX_AWAITED_SILENCE: Duration = Duration::from_millis(25);
 
 /// What a certificate needs to know about one vote.
 #[derive(Clone, Copy, Debug)]
@@ -252,7 +254,8 @@ impl Cluster {
         let deadline = now + (now - start_time).clamp(min_delay, max_delay);
         // A node that owed a reply long before this decision is unlikely to send this one soon.
         let silence_start_time = connection.rpc().get_flow_status().silence_start_time;
-        let is_silent = silence_start_time.is_some_and(|time| time + max_delay < start_time);
+        let is_silent =
+            silence_start_time.is_some_and(|time| time + MAX_AWAITED_SILENCE < start_time);
         (!is_silent && guard!("R20.third-vote-delay")).then_some(deadline)
     }
 }
