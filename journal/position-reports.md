@@ -46,9 +46,27 @@ These were rejected by argument:
 | Partners receive reports less often, or only while the witnesses are silent | Two members that are restored while their witnesses are down could lose more than their last second |
 | Commit marks carry the positions | It needs no message, but a new method, and a voter cannot know that the gateway has reached the others |
 
+## Forwarded positions
+
+Nine votes per second touch about 14 partners, so a lightly loaded node still sent more reports than it received accepts. [The studio run](studio-time.md) counted 1.25 reports per request at 0.5 GB/s.
+
+We had rejected commit marks as their carrier, because a voter cannot know that the gateway has reached the others. It need not know: **the member that lacks a position knows that itself.** A writer with three replies sends each member
+the other two positions, and names the accept that they cover. A member that has not received them after 500 ms reports to both as before, and their receipts carry their positions. So each member gets both within the second, whichever members the writer reaches.
+
+| Detail | Reason |
+| --- | --- |
+| A notification of its own, in the marks' packet | A node of an earlier build ignores it, and loses no mark |
+| Nothing is forwarded later than 450 ms after the round's start | A member could have asked before the last vote, and the last voter would then not report |
+| Positions stay in memory until the next report period | The journal's writer syncs every change, which would be one sync for each batch of marks |
+| Only from 16 nodes on | Five partners cost five reports per second, and a further frame for each batch of marks would cost more. That threshold is reasoned, not measured. The simulator uses 4 |
+
+| Option | Outcome |
+| --- | --- |
+| No reports to partners for accepts, since a rebooted node now adopts its partners' records | Rejected by argument: an adoption can miss a record without a commit mark, and that exception would outlast the last second while the witnesses are down |
+| **Forwarding** | On 60 machines at 0.5 GB/s: 1.23 to 0.36 reports, 23.8 to 21.6 packets and 6.59 to 6.26 ms of CPU time per request. At the peak: 0.41 to 0.24 reports, and no change of the CPU time. No change of the latency beyond the noise |
+
+The measured build sent its marks after 500 ms, at the same time as the members' deadline, so some arrived just after it. The simulator showed that too, and the marks now wait for at most 450 ms.
+
 ## What remains
 
-Nine votes per second touch about 14 partners (computed), so a lightly loaded node still sends more reports than it receives accepts. Commit marks are the only
-option above that would remove them. A node with hundreds of votes per second reaches all its partners as before, where the reports are about a tenth of its requests.
-
-1,000 nodes have not been measured with this change.
+Three reports per second go to the witnesses. With four requests per second and node, that is 0.75 per request, and each is a sync on both nodes. The sender's sync only stores the witness's own position, and could be omitted.

@@ -87,4 +87,4 @@ The wait therefore remains *t*, and only its upper bound rises from 25 to 300 ms
 ## `maintenance check`
 
 The check has every gateway open a new TLS connection to every node. All 35,400 started at once and in the same order, so each gateway had 600 handshakes in one queue with a timeout of 5 s. One overloaded gateway
-reported most nodes as unreachable, and the median machine's p99 tripled for two seconds of each check. The probes now start 5 ms apart, from a random node.
+reported most nodes as unreachable, and the median machine's p99 had peaks of two to four times its usual value, at about the interval of the checks. The probes now start 5 ms apart, from a random node.

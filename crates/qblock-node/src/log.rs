@@ -59,7 +59,7 @@ impl DurableLog {
     /// Must precede each vote. The witnesses, the witness file and the partners of `scope` soon cover
     /// `sequence`.
     pub fn record_vote(&self, sequence: u64, scope: VoteScope) {
-        self.voted_sequences().record_vote(sequence, scope, &self.cluster.state());
+        self.voted_sequences().record_vote(sequence, scope, &self.cluster);
         self.update_runtime_file();
     }
 

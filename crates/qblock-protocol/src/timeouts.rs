@@ -16,6 +16,9 @@ pub const REPETITION_TIMEOUT: Duration = Duration::from_millis(500);
 pub const MIN_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time after which a node reports that it is full, although a write still waits for its space.
 pub const FAILING_WRITE_AGE: Duration = Duration::from_secs(15);
+/// Time within which a writer forwards the positions of a write's three votes. A member that has not
+/// received them by then exchanges positions with the other two itself.
+pub const POSITION_FORWARDING_TIMEOUT: Duration = Duration::from_millis(500);
 /// Age at which a node resolves a pending record itself.
 pub const PENDING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Multiples of [`PENDING_TIMEOUT`] for a write that was rejected once, and more than once.

@@ -45,6 +45,9 @@ pub struct ClusterConfig {
     pub min_hedge_delay: Duration,
     /// Shortest time for which a commit mark waits for a request to its node.
     pub commit_delay: Duration,
+    /// Size of a cluster from which writers forward the members' positions (R9). In a smaller one, a
+    /// node has so few partners that its own reports cost less; see `journal/position-reports.md`.
+    pub min_forwarding_node_count: usize,
     /// Whether this process carries signed packets and entries to nodes. Nodes do not.
     pub is_relay: bool,
 }
@@ -61,6 +64,7 @@ impl Default for ClusterConfig {
             controller_timeout: Duration::from_secs(15),
             min_hedge_delay: Duration::from_millis(3),
             commit_delay: Duration::from_millis(20),
+            min_forwarding_node_count: 16,
             is_relay: true,
         }
     }

@@ -3,27 +3,36 @@
 //! A node's marks precede the next vote request to it and share that request's packet, so they wake
 //! neither process. In a large cluster that request can take hundreds of milliseconds to come. The
 //! marks wait the longer, the less space they free on the node. See `journal/request-path.md`.
+//!
+//! The positions of the other members' votes are sent in the same packet (R9).
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_protocol::NodeId;
 use qblock_protocol::message::block::{Commit, CommitMark};
-use qblock_protocol::timeouts::{PENDING_TIMEOUT, SILENT_MEMBER_TIMEOUT, is_ascending};
+use qblock_protocol::message::position::{AcceptId, ForwardPositions};
+use qblock_protocol::message::session::Witness;
+use qblock_protocol::timeouts::{
+    PENDING_TIMEOUT, POSITION_FORWARDING_TIMEOUT, SILENT_MEMBER_TIMEOUT, is_ascending,
+};
+use qblock_protocol::{NodeId, REPLICA_COUNT};
 use rustc_hash::FxHashMap;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep_until};
 
+use crate::position_queue::is_same_boot;
 use crate::{Cluster, NodeConnection};
 
 /// Longest time for which a commit mark waits for a request to its node.
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(500);
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(450);
 /// Marks for this much payload wait for [`MAX_COMMIT_DELAY`], and those for more proportionally less.
 const MAX_DELAYED_BYTES: u32 = 32 << 10;
 /// The size of a mark that waits no longer than the configured `commit_delay`.
 const URGENT_MARK_BYTES: usize = usize::MAX;
 
+// Forwarded positions arrive before the node requests them.
+const _: () = assert!(is_ascending(&[MAX_COMMIT_DELAY, POSITION_FORWARDING_TIMEOUT]));
 // A mark arrives before the node resolves the record, also after a late third copy.
 const _: () = assert!(is_ascending(&[
     SILENT_MEMBER_TIMEOUT.saturating_add(MAX_COMMIT_DELAY),
@@ -38,12 +47,39 @@ pub(crate) struct CommitQueue {
 }
 
 struct Batch {
-    marks: Vec<CommitMark>,
+    commit: Commit,
+    forwarding: ForwardPositions,
     payload_bytes: u32,
     start_time: Instant,
 }
 
 impl Batch {
+    fn new(start_time: Instant) -> Self {
+        let (commit, forwarding) = Default::default();
+        Self { commit, forwarding, payload_bytes: 0, start_time }
+    }
+
+    fn add_position(&mut self, witness: Witness) {
+        let positions = &mut self.forwarding.positions;
+        match positions.iter_mut().find(|queued| is_same_boot(**queued, witness)) {
+            Some(queued) => queued.position = queued.position.max(witness.position),
+            None => positions.push(witness),
+        }
+    }
+
+    fn send_messages(&self, connection: &NodeConnection) {
+        let (rpc, mut result) = (connection.rpc(), Ok(()));
+        if !self.commit.marks.is_empty() {
+            result = rpc.notify(&self.commit);
+        }
+        if !self.forwarding.accept_ids.is_empty() {
+            result = result.and(rpc.notify(&self.forwarding));
+        }
+        if let Err(error) = result {
+            tracing::debug!(node_id = %connection.node_id(), %error, "commit marks not sent");
+        }
+    }
+
     fn get_deadline(&self, min_delay: Duration) -> Instant {
         let delay =
             MAX_COMMIT_DELAY * MAX_DELAYED_BYTES / self.payload_bytes.max(MAX_DELAYED_BYTES);
@@ -66,12 +102,8 @@ impl Cluster {
         payload_bytes: usize,
     ) {
         let (queue, now) = (&mut *self.commits.borrow_mut(), Instant::now());
-        let batch = queue.batches.entry(node_id).or_insert_with(|| Batch {
-            marks: Vec::new(),
-            payload_bytes: 0,
-            start_time: now,
-        });
-        batch.marks.push(mark);
+        let batch = queue.batches.entry(node_id).or_insert_with(|| Batch::new(now));
+        batch.commit.marks.push(mark);
         // Such a mark starts a repair.
         let payload_bytes =
             if mark.missed_by.is_some() { URGENT_MARK_BYTES } else { payload_bytes };
@@ -81,10 +113,41 @@ impl Cluster {
         self.start_commit_timer(queue, deadline);
     }
 
+    /// Returns whether the writers of this cluster call [`Self::forward_positions`].
+    pub fn is_forwarding_positions(&self) -> bool {
+        self.state().count_nodes() >= self.config.min_forwarding_node_count
+    }
+
+    /// Sends each of `voters` the positions of the others with its marks. They must cover all votes on
+    /// the accepts of `accept_id`, of which none was sent before `start_time`.
+    pub fn forward_positions(
+        self: &Rc<Self>,
+        accept_id: AcceptId,
+        voters: [Witness; REPLICA_COUNT],
+        start_time: Instant,
+    ) {
+        // A member may have exchanged positions before the last vote, so the last voter must do so too.
+        if start_time.elapsed() >= MAX_COMMIT_DELAY {
+            return;
+        }
+        let (queue, history_id) = (&mut *self.commits.borrow_mut(), self.state().history_id());
+        for Witness { member, .. } in voters {
+            let batch =
+                queue.batches.entry(member.node_id).or_insert_with(|| Batch::new(start_time));
+            batch.start_time = batch.start_time.min(start_time);
+            batch.forwarding.history_id = history_id;
+            batch.forwarding.accept_ids.push(accept_id);
+            let others = voters.into_iter().filter(|other| other.member != member);
+            others.for_each(|other| batch.add_position(other));
+            let deadline = batch.get_deadline(self.config.commit_delay);
+            self.start_commit_timer(queue, deadline);
+        }
+    }
+
     /// Sends all queued marks now.
     pub fn send_commit_marks(self: &Rc<Self>) {
-        for (connection, commit) in self.take_commits(|_| true) {
-            send_commit(&connection, &commit);
+        for (connection, batch) in self.take_batches(|_| true) {
+            batch.send_messages(&connection);
         }
     }
 
@@ -93,19 +156,16 @@ impl Cluster {
         if connection.is_ready()
             && let Some(batch) = self.commits.borrow_mut().batches.remove(&connection.node_id())
         {
-            send_commit(connection, &Commit { marks: batch.marks });
+            batch.send_messages(connection);
         }
     }
 
     /// Sends the queued marks and waits for the replies, for use before a process exits.
     pub async fn flush_commit_marks(self: &Rc<Self>) {
-        let commits = self.take_commits(|_| true);
-        join_all(
-            commits
-                .iter()
-                .map(|(connection, commit)| connection.call(commit, self.config.call_timeout)),
-        )
-        .await;
+        let batches = self.take_batches(|_| true);
+        let commits = batches.iter().filter(|(_, batch)| !batch.commit.marks.is_empty());
+        let timeout = self.config.call_timeout;
+        join_all(commits.map(|(connection, batch)| connection.call(&batch.commit, timeout))).await;
     }
 
     fn start_commit_timer(self: &Rc<Self>, queue: &mut CommitQueue, deadline: Instant) {
@@ -127,8 +187,8 @@ impl Cluster {
         let min_delay = self.config.commit_delay;
         let end_time = Instant::now() + min_delay / 2;
         let is_due = |batch: &Batch| batch.get_deadline(min_delay) <= end_time;
-        for (connection, commit) in self.take_commits(is_due) {
-            send_commit(&connection, &commit);
+        for (connection, batch) in self.take_batches(is_due) {
+            batch.send_messages(&connection);
         }
         let queue = &mut *self.commits.borrow_mut();
         queue.timer = None;
@@ -138,21 +198,13 @@ impl Cluster {
         }
     }
 
-    fn take_commits(
+    fn take_batches(
         self: &Rc<Self>,
         is_due: impl Fn(&Batch) -> bool,
-    ) -> Vec<(NodeConnection, Commit)> {
+    ) -> Vec<(NodeConnection, Batch)> {
         let batches: Vec<_> =
             self.commits.borrow_mut().batches.extract_if(|_, batch| is_due(batch)).collect();
-        let commits = batches.into_iter().filter_map(|(node_id, batch)| {
-            Some((self.connect_node(node_id).ok()?, Commit { marks: batch.marks }))
-        });
-        commits.collect()
-    }
-}
-
-fn send_commit(connection: &NodeConnection, commit: &Commit) {
-    if let Err(error) = connection.rpc().notify(commit) {
-        tracing::debug!(node_id = %connection.node_id(), %error, "commit marks not sent");
+        let connect = |(node_id, batch)| Some((self.connect_node(node_id).ok()?, batch));
+        batches.into_iter().filter_map(connect).collect()
     }
 }

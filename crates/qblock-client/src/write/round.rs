@@ -11,6 +11,7 @@ use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, is_majorit
 use qblock_quorum::{
     CallError, NodeConnection, QuorumError, VoteCondition, VoteSubscription, Votes,
 };
+use tokio::time::Instant;
 
 use super::certification::Certification;
 use super::credits::{CreditUse, Fullness};
@@ -28,6 +29,8 @@ pub(super) struct Round {
     pub voters: Vec<Voter>,
     pub votes: Votes<WriteReply>,
     pub certification: Certification,
+    /// Precedes the first request.
+    pub start_time: Instant,
     /// The cluster's count before the first accept under any of the blocks' ballots.
     pub known_boot_count: Option<u64>,
     /// `None` once the round sends accepts.
@@ -211,6 +214,7 @@ impl Round {
             context: Rc::clone(context),
             votes: Votes::new(&context.cluster, header),
             certification: Certification::default(),
+            start_time: Instant::now(),
             known_boot_count: None,
             header,
             group,

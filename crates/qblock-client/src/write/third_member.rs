@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use futures::future::join_all;
+use qblock_protocol::message::position::AcceptId;
 use smallvec::SmallVec;
 
 use super::round::{Round, Voter, VoterStatus};
@@ -38,12 +39,27 @@ impl VolumeState {
         } else {
             round.confirm_bases();
             round.settle_late_voters();
+            round.forward_positions();
             self.pending_replicas.end_operation(pending_id);
         }
     }
 }
 
 impl Round {
+    /// Saves the members their position reports for this write, if all three have replied (R9).
+    fn forward_positions(&self) {
+        let has_replied = |voter: &Voter| matches!(voter.status, VoterStatus::Replied(_));
+        if self.context.cluster.is_forwarding_positions()
+            && let Some(voters) = self.voters.first_chunk()
+            && self.voters.iter().all(has_replied)
+        {
+            let get_position = |voter: &Voter| self.votes.get_position(voter.member).to_witness();
+            let accept_id = AcceptId::new(self.header, &self.blocks[0].proposal);
+            let positions = voters.each_ref().map(get_position);
+            self.context.cluster.forward_positions(accept_id, positions, self.start_time);
+        }
+    }
+
     /// Sends the marks that depend on the last reply, and frees what a missed write still reserves.
     fn settle_late_voters(&self) {
         if let Some(late_mask @ 1..) = self.late_voter_mask {

@@ -69,6 +69,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(replica, adoption_source::handle_list_recent_entries))
         .route(bind_handler(replica, positions::handle_store_positions))
         .route(bind_handler(replica, positions::handle_report_position))
+        .route(bind_handler(replica, positions::handle_forward_positions))
         .route(bind_handler(replica, source_positions::handle_fetch_position))
         .route(bind_handler(replica, confirmation::handle_confirm_start))
         .route(bind_handler(replica, leader_position::handle_store_on_leader))

@@ -3,7 +3,8 @@
 use futures::future::join;
 use qblock_protocol::guard;
 use qblock_protocol::message::position::{
-    PositionReceipt, ReportPosition, StorePositions, StoredPosition, is_position_lost,
+    ForwardPositions, PositionReceipt, ReportPosition, StorePositions, StoredPosition,
+    is_position_lost,
 };
 use qblock_protocol::message::session::Witness;
 
@@ -70,6 +71,28 @@ pub(super) async fn handle_store_positions(
     results
 }
 
+/// Only keeps the positions in memory, so that all of one period share a sync.
+pub(super) async fn handle_forward_positions(
+    replica: &Replica,
+    ForwardPositions { history_id, accept_ids, positions }: ForwardPositions,
+) {
+    let metadata = replica.journal.metadata();
+    let is_compared = |witness: &Witness| {
+        let stored = metadata.positions.get(&witness.member.node_id);
+        stored.is_some_and(|stored| is_same_boot(stored.witness, *witness))
+    };
+    if !replica.cluster.state().is_other_history(history_id) && positions.iter().all(is_compared) {
+        replica.log.voted_sequences().record_forwarding(&accept_ids, &positions);
+    }
+}
+
+pub(super) fn store_forwarded_positions(replica: &Replica) {
+    let positions = replica.log.voted_sequences().take_forwarded_positions();
+    if guard!("R9.forwarded-position-is-stored") {
+        positions.for_each(|witness| _ = store_position(replica, witness));
+    }
+}
+
 pub(super) async fn handle_report_position(
     replica: &Replica,
     report: ReportPosition,
@@ -93,6 +116,9 @@ pub(super) fn create_report(replica: &Replica) -> Option<ReportPosition> {
 /// Journals the position in `report` if that fits the stored one. Returns what is stored then.
 pub(super) fn store_report(replica: &Replica, report: &ReportPosition) -> StoredPosition {
     let node_id = report.witness.member.node_id;
+    // It can be evidence against a later boot.
+    let forwarded = replica.log.voted_sequences().take_forwarded_position(node_id);
+    forwarded.map(|witness| store_position(replica, witness));
     let previous = replica.journal.metadata().positions.get(&node_id).copied();
     let stored = compare_report(previous, report);
     if previous != Some(stored) {

@@ -10,7 +10,7 @@ use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::position::{PositionReceipt, ReportPosition};
 use qblock_protocol::message::session::{LogPosition, Witness};
-use qblock_protocol::timeouts::MAX_RECONNECT_DELAY;
+use qblock_protocol::timeouts::{MAX_RECONNECT_DELAY, POSITION_FORWARDING_TIMEOUT};
 use qblock_protocol::{Member, NodeId, Revision, guard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::adoption::adopt_entries;
 use super::confirmation::update_confirmation;
 use super::identity::check_witness;
-use super::positions::{create_report, is_same_boot, store_report};
+use super::positions::{create_report, is_same_boot, store_forwarded_positions, store_report};
 use super::removal::abstain_if_removed;
 use super::retry_on_timeout;
 use crate::identity::IdentityEvent;
@@ -42,6 +42,8 @@ pub(crate) async fn run_position_reports(
     let heartbeat_interval = replica.config.membership.heartbeat_interval;
     // A silent holder delays no other.
     let (mut calls, mut called_ids) = (FuturesUnordered::new(), BTreeSet::new());
+    // The partners whose positions no writer has forwarded in time. Their receipts contain them.
+    let mut missing_ids = BTreeSet::new();
     let mut next_report_time = Instant::now();
     loop {
         update_confirmation(replica);
@@ -50,7 +52,11 @@ pub(crate) async fn run_position_reports(
             next_report_time = Instant::now() + replica.scheduler.align_delay(heartbeat_interval);
         }
         let mut is_comparison_pending = !replica.identity.is_confirmed();
-        for holder in list_holders(replica) {
+        store_forwarded_positions(replica);
+        missing_ids.extend(replica.log.voted_sequences().expire_accepts(Instant::now()));
+        let holders = list_holders(replica);
+        missing_ids.retain(|&node_id| holders.iter().any(|holder| holder.node_id == node_id));
+        for holder in holders {
             let stored_sequence = get_stored_sequence(replica, holder);
             is_comparison_pending |= stored_sequence.is_none();
             let min_sequence = if is_report_due && guard!("R9.background-reports") {
@@ -58,21 +64,32 @@ pub(crate) async fn run_position_reports(
             } else {
                 0
             };
-            if stored_sequence < Some(min_sequence) && called_ids.insert(holder.node_id) {
+            let is_due =
+                stored_sequence < Some(min_sequence) || missing_ids.contains(&holder.node_id);
+            if is_due && called_ids.insert(holder.node_id) {
+                let is_missing = missing_ids.remove(&holder.node_id);
                 calls.push(async move {
-                    report_position(replica, holder.node_id).await;
-                    holder.node_id
+                    let has_failed = report_position(replica, holder.node_id).await.is_none();
+                    (holder.node_id, is_missing && has_failed)
                 });
             }
         }
         // Until a holder has compared this boot, it refuses the positions of every certificate.
-        let max_delay =
-            if is_comparison_pending { MAX_RECONNECT_DELAY } else { heartbeat_interval };
+        let max_delay = if is_comparison_pending {
+            MAX_RECONNECT_DELAY
+        } else if replica.log.voted_sequences().is_awaiting_forwarding() {
+            POSITION_FORWARDING_TIMEOUT
+        } else {
+            heartbeat_interval
+        };
         let mut timer = pin!(sleep(max_delay.min(next_report_time - Instant::now())));
         loop {
             tokio::select! {
                 biased;
-                Some(node_id) = calls.next() => { called_ids.remove(&node_id); }
+                Some((node_id, is_still_missing)) = calls.next() => {
+                    called_ids.remove(&node_id);
+                    missing_ids.extend(is_still_missing.then_some(node_id));
+                }
                 () = &mut timer => break,
                 () = replica.events.partners_changed.notified() => break,
             }

@@ -7,6 +7,7 @@ use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitMark, Prepare, Proposal,
     VoteHeader, WriteReply,
 };
+use qblock_protocol::message::position::AcceptId;
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry, guard};
 use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError, WrittenBlocks};
 use smallvec::SmallVec;
@@ -24,6 +25,7 @@ use super::vote_queue::{PendingResult, PendingVote};
 use super::{Acceptor, Session};
 use crate::entries::{MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
 use crate::replica::Replica;
+use crate::voted_sequences::VoteScope;
 
 /// Upper bound on what a pending version takes of the log without its pages.
 const MAX_PENDING_ENTRY_BYTES: usize = 512;
@@ -72,7 +74,7 @@ pub(super) async fn handle_prepare(
         Ok(acceptor.entries.get_block_state(key))
     });
     Ok(PendingVote::new(
-        header.group_id,
+        VoteScope::Group(header.group_id),
         guard!(
             "R3.promise-awaits-sync",
             acceptor.store.get_block_sequence(key),
@@ -162,6 +164,7 @@ pub(super) async fn handle_accept(session: &Session, request: Accept) -> Pending
             written_bytes += proposal.content.count_page_bytes();
         }));
     }
+    let accept_id = AcceptId::new(header, &proposals[0]);
     drop((proposals, written_blocks, key_guard));
     count_refusals(acceptor, &results);
     if results.iter().any(Result::is_ok) {
@@ -182,7 +185,7 @@ pub(super) async fn handle_accept(session: &Session, request: Accept) -> Pending
         freed_slot_total: 0,
     };
     Ok(PendingVote::new(
-        header.group_id,
+        VoteScope::Accept(header.group_id, accept_id),
         guard!("R1.accept-awaits-sync", sequence, else Default::default()),
         reply,
         Some(arrival_time),

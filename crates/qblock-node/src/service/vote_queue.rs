@@ -10,7 +10,7 @@ use std::rc::Rc;
 use qblock_protocol::message::block::{Vote, VoteError, VoteResult};
 use qblock_protocol::message::position::WitnessIds;
 use qblock_protocol::message::session::LogPosition;
-use qblock_protocol::{GroupId, Method, guard};
+use qblock_protocol::{Method, guard};
 use qblock_rpc::Responder;
 use qblock_store::LogSequence;
 use tokio::sync::Notify;
@@ -27,23 +27,23 @@ pub(super) struct PendingVote<T> {
     /// Set if the request's latency is one to which background transfers yield.
     arrival_time: Option<Instant>,
     /// `None` if the handler has changed nothing, so that the node has no new position to report.
-    changed_group_id: Option<GroupId>,
+    scope: Option<VoteScope>,
 }
 
 pub(super) type PendingResult<T> = Result<PendingVote<T>, VoteError>;
 
 impl<T> PendingVote<T> {
     pub fn new(
-        group_id: GroupId,
+        scope: VoteScope,
         sequence: LogSequence,
         value: T,
         arrival_time: Option<Instant>,
     ) -> Self {
-        Self { sequence, value, arrival_time, changed_group_id: Some(group_id) }
+        Self { sequence, value, arrival_time, scope: Some(scope) }
     }
 
     pub fn from_query(sequence: LogSequence, value: T, arrival_time: Option<Instant>) -> Self {
-        Self { sequence, value, arrival_time, changed_group_id: None }
+        Self { sequence, value, arrival_time, scope: None }
     }
 }
 
@@ -104,17 +104,13 @@ impl VoteQueue {
         M: Method<Reply = VoteResult<T>>,
         T: 'static,
     {
-        let PendingVote { sequence, value, arrival_time, changed_group_id } = vote;
+        let PendingVote { sequence, value, arrival_time, scope } = vote;
         let sequence = self.replica.log.include_metadata(sequence).await;
         let send_vote = move |position, witness_ids| {
             responder.send_reply(&Ok(Vote { position, witness_ids, value }))
         };
-        let vote = PendingVote::<SendVote> {
-            sequence,
-            value: Box::new(send_vote),
-            arrival_time,
-            changed_group_id,
-        };
+        let vote =
+            PendingVote::<SendVote> { sequence, value: Box::new(send_vote), arrival_time, scope };
         let position = self.replica.identity.get_position();
         if sequence.get() <= position.sequence {
             self.send_vote(vote, position);
@@ -147,12 +143,12 @@ impl VoteQueue {
     }
 
     fn send_vote(&self, vote: PendingVote<SendVote>, position: LogPosition) {
-        let PendingVote { sequence, value: send_vote, arrival_time, changed_group_id } = vote;
+        let PendingVote { sequence, value: send_vote, arrival_time, scope } = vote;
         assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
         // Nothing is reported after a failure of the store, which stops the node.
         if self.replica.store.get_failure().is_none() {
-            match changed_group_id {
-                Some(id) => self.replica.log.record_vote(sequence.get(), VoteScope::Group(id)),
+            match scope {
+                Some(scope) => self.replica.log.record_vote(sequence.get(), scope),
                 None => self.replica.log.record_vote(0, VoteScope::Witnesses),
             }
             send_vote(position, self.replica.voter.get_witness_ids());

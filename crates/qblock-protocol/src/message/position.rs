@@ -7,10 +7,13 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use super::block::{VoteError, VoteHeader};
+use super::block::{Proposal, VoteError, VoteHeader};
 use super::control::ControlReply;
 use super::session::{LogPosition, Witness};
-use crate::{AttachEpoch, HistoryId, NodeId, Revision, StateUpdate, define_methods};
+use crate::{
+    AttachEpoch, Ballot, BlockKey, GroupEpoch, HistoryId, NodeId, Revision, StateUpdate,
+    define_methods,
+};
 
 define_methods! {
     270: StorePositions => Vec<bool>, [Admin, Controller, Node, Gateway];
@@ -21,6 +24,7 @@ define_methods! {
     275: RecordPosition => ControlReply<Option<Witness>>, [Admin, Controller, Node, Gateway];
     276: CheckReboot => Result<bool, VoteError>, [Admin, Gateway];
     277: StoreOnWitnesses => bool, [Admin, Controller, Node, Gateway];
+    278: ForwardPositions => (), [Admin, Gateway];
 }
 
 pub const MAX_WITNESS_COUNT: usize = 3;
@@ -85,6 +89,32 @@ impl<'de> Deserialize<'de> for WitnessIds {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StorePositions {
     pub history_id: Option<HistoryId>,
+    pub positions: Vec<Witness>,
+}
+
+/// Identifies one member's votes on the accepts of one write in one group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AcceptId {
+    pub group_epoch: GroupEpoch,
+    /// Of the first proposal.
+    pub key: BlockKey,
+    pub ballot: Ballot,
+}
+
+impl AcceptId {
+    pub fn new(header: VoteHeader, first_proposal: &Proposal) -> Self {
+        let Proposal { key, ballot, .. } = *first_proposal;
+        Self { group_epoch: header.group_epoch, key, ballot }
+    }
+}
+
+/// Notifies a member of the other two members' positions after their votes on each of `accept_ids`.
+/// It then needs no [`ReportPosition`] for those.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ForwardPositions {
+    pub history_id: Option<HistoryId>,
+    pub accept_ids: Vec<AcceptId>,
+    /// At most one for each boot.
     pub positions: Vec<Witness>,
 }
 

@@ -187,6 +187,10 @@ impl ClusterState {
         self.deleted_volumes.value.contains(volume_id)
     }
 
+    pub fn count_nodes(&self) -> usize {
+        self.nodes.len()
+    }
+
     pub fn iter_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
         self.nodes.values()
     }

@@ -307,6 +307,8 @@ impl Cluster {
                 .collect(),
             rack: Some(host.rack.clone()),
             max_window_bytes: self.options.max_window_bytes,
+            // Clusters of three nodes run without forwarding, and all others with it.
+            min_forwarding_node_count: 4,
             ..ClusterConfig::default()
         }
     }

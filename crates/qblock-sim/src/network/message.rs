@@ -94,7 +94,7 @@ impl fmt::Display for Message {
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
                 ReportClaims, ReportConnections, AttachWriter, PollSession, Detach, RenewAttachment,
                 DeclineRelease, FenceSilentHolder;
-            position: StorePositions, StoreOnWitnesses, ReportPosition;
+            position: StorePositions, StoreOnWitnesses, ReportPosition, ForwardPositions;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
             pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
             rows: GrantRows, RequestRows, CountFreeRows;

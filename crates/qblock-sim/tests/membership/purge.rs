@@ -7,7 +7,7 @@ use qblock_protocol::message::change::ConfirmPurge;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
 use qblock_protocol::message::inspect::FindDiscardedBlocks;
 use qblock_protocol::message::pending_limit::SetPendingLimit;
-use qblock_protocol::message::position::ReportPosition;
+use qblock_protocol::message::position::{ForwardPositions, ReportPosition};
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{Method, PAGES_PER_BLOCK, RecordKind};
@@ -252,6 +252,7 @@ fn detects_rollback_of_commit_mark_that_only_its_purge_has_seen() {
             let image = cluster.take_machine_image(&name);
             // These exchanges carry positions too.
             network.add_rule(RuleAction::Drop, Message::is_request::<ReportPosition>);
+            network.add_rule(RuleAction::Drop, Message::is_request::<ForwardPositions>);
             network.add_rule(RuleAction::Drop, Message::is_request::<SetPendingLimit>);
             network.remove_rule(held_marks);
             wait_until_true(|| count_tombstones(&cluster) == 0).await;

@@ -12,7 +12,9 @@ use qblock_client::admin::{Health, NodeState};
 use qblock_protocol::message::block::{Accept, Commit, Prepare};
 use qblock_protocol::message::change::{ListDifferentEntries, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, Heartbeat, RegisterNode};
-use qblock_protocol::message::position::{ConfirmStart, ReportPosition, StorePositions};
+use qblock_protocol::message::position::{
+    ConfirmStart, ForwardPositions, ReportPosition, StorePositions,
+};
 use qblock_protocol::message::repair::{CompareDigests, ReportMissed};
 use qblock_protocol::message::session::{LogPosition, PushState, Witness};
 use qblock_protocol::{GroupId, Method, NodeId};
@@ -644,12 +646,80 @@ fn detects_two_restores_over_write_with_three_votes_from_third_member_alone() {
     }
 }
 
+#[test]
+fn stores_positions_of_three_votes_on_all_members_within_a_second_if_writer_reaches_only_some() {
+    for (dropped_mask, delay_ms) in (0..8).flat_map(|mask| [0, 300, 700].map(|delay| (mask, delay)))
+    {
+        Cluster::run(create_options(9), async |cluster| {
+            write_first_value(&cluster).await;
+            let names = cluster.list_member_names(GROUP_ID);
+            for (index, name) in names.clone().into_iter().enumerate() {
+                cluster.network().add_rule(RuleAction::Drop, move |message| {
+                    dropped_mask & (1 << index) != 0
+                        && message.is_request::<ForwardPositions>()
+                        && message.is_to(&name)
+                });
+            }
+            let get_stored_position = |holder: &str, name: &str| {
+                let stored = cluster.get_node(holder).unwrap();
+                stored.get_stored_position(get_node_id(&cluster, name)).unwrap().witness.position
+            };
+            let positions = Rc::new(RefCell::new(Vec::new()));
+            let observed_positions = Rc::clone(&positions);
+            cluster.network().add_observer(move |message| {
+                if let Some(Ok(vote)) = message.decode_reply::<Accept>() {
+                    observed_positions.borrow_mut().push((message.sender.clone(), vote.position));
+                }
+            });
+            sleep(Duration::from_millis(delay_ms)).await;
+
+            write_block(&cluster, 0).await;
+            sleep(Duration::from_millis(1050)).await;
+
+            assert!(positions.borrow().len() >= names.len());
+            for (name, position) in positions.borrow().iter() {
+                for holder in names.iter().filter(|holder| ***holder != **name) {
+                    assert!(
+                        get_stored_position(holder, name) >= *position,
+                        "dropped_mask={dropped_mask} delay_ms={delay_ms} {holder} lacks {name}"
+                    );
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn sends_no_position_reports_between_members_for_writes_with_three_votes() {
+    Cluster::run(create_options(9), async |cluster| {
+        write_first_value(&cluster).await;
+        let (names, report_count) = (cluster.list_member_names(GROUP_ID), Rc::new(Cell::new(0)));
+        let observed_count = Rc::clone(&report_count);
+        cluster.network().add_observer(move |message| {
+            if message.is_request::<ReportPosition>()
+                && names.iter().any(|name| message.is_from(name))
+                && names.iter().any(|name| message.is_to(name))
+            {
+                observed_count.update(|count| count + 1);
+            }
+        });
+
+        for _ in 0..10 {
+            write_block(&cluster, 0).await;
+            sleep(Duration::from_millis(730)).await;
+        }
+
+        assert_eq!(report_count.get(), 0);
+    });
+}
+
 /// Restores two members to before a write with three votes, which no report has followed. Returns
 /// the members with that write's value.
 async fn restore_two_members(cluster: &Cluster, has_commit_marks: bool) -> Members {
     let members = write_first_value(cluster).await;
     let holder_image = cluster.take_machine_image(&members.holder);
     drop_all_requests::<ReportPosition>(cluster);
+    drop_all_requests::<ForwardPositions>(cluster);
     if !has_commit_marks {
         drop_all_requests::<Commit>(cluster);
     }

@@ -79,7 +79,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     change: ListDifferentEntries;
     position: StorePositions, ReportPosition, ConfirmStart, FetchPosition;
-    position: StoreOnLeader, RecordPosition, CheckReboot, StoreOnWitnesses;
+    position: StoreOnLeader, RecordPosition, CheckReboot, StoreOnWitnesses, ForwardPositions;
     relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;
     link: AnnounceLeaderlessGateway, ListLeaderlessGateways;
     link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus, ListConnectedGateways;
