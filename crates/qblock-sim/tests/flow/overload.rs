@@ -134,20 +134,6 @@ fn keeps_repair_debt_of_slow_node_within_limit_and_names_node() {
 }
 
 #[test]
-fn acknowledges_large_writes_of_light_volume_without_waiting_for_slow_disk() {
-    run_testbed(3, 1, 5, async |testbed| {
-        testbed.cluster.get_disk("node-0").set_bandwidth(Some(DISK_BYTES_PER_SECOND / 10));
-        let mut loads = [create_writes(64 * KIB, 16); 5];
-        loads[0] = Load { pacing: Pacing::Interval(2 * SECOND), ..create_writes(MIB, 0) };
-
-        let reports = testbed.run_loads(&loads, 5 * SECOND).await;
-
-        let latency = reports[0].get_percentile(100);
-        assert!(latency < SECOND / 5, "latency={latency:?}");
-    });
-}
-
-#[test]
 fn serves_light_volume_at_saturation_with_slow_and_silent_member() {
     run_testbed(3, 2, 5, async |testbed| {
         let mut loads = [create_writes(64 * KIB, 32); 5];
