@@ -15,8 +15,12 @@ A floor needs a partner's listing, which waits for that partner's syncs. The nod
 
 The listing continues after the refusal and raises the floor, so a retry succeeds. The epochs are checked after the listing, as before.
 
-Cost: a refused request's listing runs for up to one call timeout. One that needs longer still fails, like any call.
+Cost: a refused request's listing runs for up to one call timeout.
+
+That left large volumes. Each page of 1,024 keys waited for the partner's whole log, which under load means up to two syncs. With syncs of 2 to 3.4 s, a volume of one block was read
+in 8 to 30 s, so we first took the rest of the bug for gone. With 12 pages and syncs of 3 s, the read failed after 114 s.
+A page of a volume's listing now waits only for the fence and for its own entries, as a read does.
 
 ## Test
 
-`floors::raises_floor_although_partner_listing_ends_after_refusal` in the simulator. The original script passed 3 of 3 runs.
+`floors::raises_floor_although_partner_listing_ends_after_refusal` and `floors::reads_unwritten_block_of_large_volume_while_syncs_of_member_take_seconds` in the simulator. The original script passed 3 of 3 runs.

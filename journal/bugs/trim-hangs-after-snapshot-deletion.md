@@ -35,3 +35,4 @@ until the snapshot returned. It now does so for at most 5 s. After that error, i
 In 2 of about 330 simulated runs with other seeds and setups, the trim still had no reply 3 minutes after the deletion. In the one that was traced, both running members refused
 its `Stage` for the absent member's grant. The cause is unknown, and no test reproduces it reliably.
 On a3b6cc45, the simulator test above passed with about 200 further seeds, so there is no seed for an expected-failure test.
+On d3bcc398, 240 more runs with three disk latencies and varied times of the kill showed no hang either. At the earlier rate, one in four such series would show none, so the entry stays.

@@ -7,7 +7,7 @@ use qblock_protocol::message::repair::{
     CompareDigests, DigestComparison, DigestReply, EntryPage, EntryReply, FindSettledGroups,
     GroupHeader, ListEntries, ReadEntries, Selection, SettledGroups,
 };
-use qblock_protocol::{GroupId, Member, Revision, StateUpdate};
+use qblock_protocol::{GroupId, Member, Revision, StateUpdate, guard};
 use qblock_store::Scope;
 
 use crate::entries::LISTING_PAGE_SIZE;
@@ -72,7 +72,20 @@ pub(super) async fn handle_list_entries(
             .map(|(key, state)| replica.entries.create_entry(key, state))
             .collect(),
     };
-    replica.log.wait_until_all_durable().await;
+    let sequence = match selection {
+        // A floor needs the fence and these entries, which are usually durable already. A key whose
+        // drop a crash undoes is unreachable or purged, so the floor may cover it.
+        Selection::Volume { .. } => (page.entries.iter())
+            .filter(|_| guard!("R1.volume-listing-before-sync"))
+            .map(|entry| replica.store.get_block_sequence(entry.key))
+            .max()
+            .unwrap_or_default(),
+        Selection::Buckets(_) | Selection::Unsettled => replica.store.get_latest_sequence(),
+    };
+    replica
+        .log
+        .wait_until_durable(guard!("R1.listing-before-sync", sequence, else Default::default()))
+        .await;
     Ok(page)
 }
 

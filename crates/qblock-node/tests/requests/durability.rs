@@ -1,6 +1,6 @@
 //! Whatever a node has reported survives a power loss at the instant of the reply (R1, R3).
 
-use qblock_protocol::message::block::{Admission, BlockQuery, Read};
+use qblock_protocol::message::block::{Admission, BlockQuery, Read, VoteHeader};
 use qblock_protocol::message::repair::{GroupHeader, ListEntries, Selection};
 use qblock_protocol::{BlockKey, BlockState, PageMask, Revision, Role};
 use tokio::task::yield_now;
@@ -78,19 +78,32 @@ fn keeps_record_that_read_reported_during_its_accept() {
     });
 }
 
-#[test]
-fn keeps_record_that_listing_reported_during_its_accept() {
+fn check_listing_during_accept(create_selection: impl Fn(VoteHeader) -> Selection) {
     run_after_varied_writes(async |cluster| {
         let (key, header) = (start_accept(cluster).await, cluster.create_header());
         let request = ListEntries {
             group: GroupHeader { group_id: header.group_id, group_epoch: header.group_epoch },
             known_revision: Revision::ZERO,
-            selection: Selection::Unsettled,
+            selection: create_selection(header),
             after: None,
         };
 
         let page = cluster.open_connection_as(Role::Node, 0).call(&request).await.unwrap().unwrap();
 
-        assert_eq!(recover_state(cluster, key).await, Some(page.entries[0].state));
+        let entry = page.entries.iter().find(|entry| entry.key == key).unwrap();
+        assert_eq!(recover_state(cluster, key).await, Some(entry.state));
+    });
+}
+
+#[test]
+fn keeps_record_that_listing_reported_during_its_accept() {
+    check_listing_during_accept(|_| Selection::Unsettled);
+}
+
+#[test]
+fn keeps_record_that_volume_listing_reported_during_its_accept() {
+    check_listing_during_accept(|VoteHeader { volume_id, attach_epoch, .. }| Selection::Volume {
+        volume_id,
+        attach_epoch,
     });
 }

@@ -3,6 +3,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use qblock_protocol::message::block::RaiseFloor;
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::{AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, LayerId};
@@ -210,5 +211,44 @@ fn raises_floor_although_partner_listing_ends_after_refusal() {
         cluster.network().remove_rule(rule_id);
 
         wait_until_equal(|| sum_counter(&cluster, |counters| counters.raised_floor_count), 2).await;
+    });
+}
+
+#[test]
+fn reads_unwritten_block_of_large_volume_while_syncs_of_member_take_seconds() {
+    const BLOCK_COUNT: u64 = 12 << 10;
+    let options = ClusterOptions {
+        check_interval: Duration::from_hours(1),
+        ..create_options(2 * BLOCK_COUNT as u32, 1)
+    };
+    Cluster::run(options, async |cluster| {
+        for name in [VOLUME, "other"] {
+            cluster.create_volume(name, false).await.unwrap();
+        }
+        let writes =
+            (0..BLOCK_COUNT).map(|index| cluster.write(WRITER, VOLUME, index * 16..index * 16 + 1));
+        stream::iter(writes).for_each_concurrent(64, |write| write.map(|it| _ = it.unwrap())).await;
+        cluster.write(WRITER, "other", 0..1).await.unwrap();
+        cluster.kill_process("node-2");
+        cluster.end_attachment(VOLUME).await;
+        // A listing has a dozen pages, and the log always has a frame in flight and a next one.
+        let latency = Duration::from_secs(3);
+        cluster.get_disk("node-1").set_latency(latency..=latency);
+        let writers = (0..4).map(async |index| {
+            sleep(latency / 4 * index as u32).await;
+            loop {
+                cluster.write(WRITER, "other", index * 16..index * 16 + 1).await.ok();
+            }
+        });
+        let read = async {
+            sleep(Duration::from_secs(20)).await;
+            cluster.read(READER, VOLUME, convert_to_pages(BLOCK_COUNT..BLOCK_COUNT + 1)).await
+        };
+
+        tokio::select! {
+            biased;
+            result = read => assert_eq!(result.unwrap(), [0; 16]),
+            _ = join_all(writers) => {}
+        }
     });
 }
