@@ -251,10 +251,15 @@ The checker allowed this refusal on a restarted gateway if the volume that had t
 itself the predecessor. The checker now accepts any other volume of the name. A test in `schedule/errors.rs` has the scenario, and shows that the
 refusal is still not allowed before the reuse, or on a gateway that has kept running.
 
+## Seed 2000010240 after 6b1ca3e2
+
+The check of R20 found a commit mark with two votes and no stored positions. The trace had three durable votes. The third was its node's first reply, and waited for its sync while the node
+learned of its removal. The check named a voter by its running incarnation, so it dropped that vote. It now falls back to the catalog, and the seed passes.
+
 ## Unconfirmed findings
 
 Seed 2000000326 failed once with `StaleClaim { state: Displaced }` on a development build near 1d0ffe17. It passed on ba706529 and six other builds, and its log was not kept.
 
 When random reloads were first added to the guest schedules, two of about 2,300 seeds failed, neither with a reload in its minimal steps.
 Seed 3000000800 showed a stale overwrite after a controller rebuild, and 3000000010 needed a second unlock. [The first cause is fixed and has a directed test, and the second is now the rule](idle-guests-by-bare-name.md).
-The reloads are now part of the schedules.
+The reloads are now part of the schedules. Both seeds and 598 others passed with them, although a seed gives another schedule after each change of the product.

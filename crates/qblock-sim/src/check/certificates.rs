@@ -85,7 +85,10 @@ impl CertificateLog {
     fn find_sender_id(&mut self, cluster: &Cluster, message: &Message) -> Option<NodeId> {
         let member = cluster.get_node(&message.sender).and_then(|node| node.get_member());
         self.node_ids.extend(member.map(|member| (message.sender.clone(), member.node_id)));
-        self.node_ids.get(&message.sender).copied()
+        // A node's first vote can wait for its sync while the node learns of its removal.
+        let find_registered_id =
+            || Some(cluster.borrow_state().find_node(&message.sender)?.node_id);
+        self.node_ids.get(&message.sender).copied().or_else(find_registered_id)
     }
 
     fn has_certificate(&self, votes: &[Vote<NodeId>]) -> bool {
