@@ -198,6 +198,9 @@ async fn write_blocks_ahead(
     proposals: &[Proposal],
     spaces: &[Result<BlockSpace, BlockError>],
 ) -> WrittenBlocks {
+    if proposals.len() == 1 && replica.store.should_copy_block() {
+        return WrittenBlocks::default();
+    }
     let blocks = proposals.iter().zip(spaces).filter_map(|(proposal, space)| {
         let Content::Block(block) = &proposal.content else { return None };
         let has_slot = space.as_ref().is_ok_and(BlockSpace::has_slot);

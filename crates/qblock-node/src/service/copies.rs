@@ -8,7 +8,7 @@ use std::time::Duration;
 use qblock_protocol::message::block::{CacheCopy, CopyStatus, ReadCopy, ReadThrough, VerifyCopy};
 use qblock_protocol::message::change::ReadUnverifiedCopy;
 use qblock_protocol::{BlockKey, PageMask, Pages, Role, Version};
-use qblock_store::{ReadError, SpaceClass};
+use qblock_store::{ReadError, Reservation, SpaceClass};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
@@ -123,7 +123,7 @@ async fn fetch_copy(replica: &Replica, key: BlockKey, version: Version) -> Optio
     if is_remote {
         replica.counters.borrow_mut().cross_rack_fetched_bytes += pages.data().len() as u64;
     }
-    store_copy(replica, key, version, &pages).await;
+    store_copy(replica, key, version, &pages, reserve_cached_slot(replica).await).await;
     Some(pages)
 }
 
@@ -132,15 +132,29 @@ pub(super) async fn handle_cache_copy(replica: &Replica, request: CacheCopy) -> 
     if replica.store.has_payload(key, version) {
         return true;
     }
-    version.sequence > 0
-        && pages.verify(key).is_ok()
-        && store_copy(replica, key, version, &pages).await
+    if version.sequence == 0 || pages.verify(key).is_err() {
+        return false;
+    }
+    let reservation = reserve_cached_slot(replica).await;
+    // No read waits for this copy, so no frame of a client's write need hold or await it.
+    let block = (reservation.slot_count() > 0).then_some(&pages);
+    let _written = replica.store.write_blocks_ahead(block.as_slice()).await;
+    store_copy(replica, key, version, &pages, reservation).await
+}
+
+/// The result may be empty, because renewing an existing copy needs no slot.
+async fn reserve_cached_slot(replica: &Replica) -> Reservation {
+    replica.store.reserve(SpaceClass::Cached, 1).await.unwrap_or_default()
 }
 
 /// Returns whether the node holds the verified block `pages` afterwards.
-async fn store_copy(replica: &Replica, key: BlockKey, version: Version, pages: &Pages) -> bool {
-    // Renewing an existing copy needs no slot.
-    let mut reservation = replica.store.reserve(SpaceClass::Cached, 1).await.unwrap_or_default();
+async fn store_copy(
+    replica: &Replica,
+    key: BlockKey,
+    version: Version,
+    pages: &Pages,
+    mut reservation: Reservation,
+) -> bool {
     replica.log.wait_for_space(2, 0).await;
     if !replica.entries.is_reachable(key) {
         return false;

@@ -41,7 +41,7 @@ impl Engine {
                 Some(result) = frames_in_flight.next() => {
                     let (header, attachments) = self.check_io("log write or sync", result)?;
                     let state = &mut *self.state.borrow_mut();
-                    state.log.complete_frame(header, &attachments);
+                    state.log.complete_frame(header, &attachments, Instant::now());
                     state.slots.free_released_slots(&state.log);
                     self.signals.progress.notify_waiters();
                 }

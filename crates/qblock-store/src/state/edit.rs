@@ -55,18 +55,16 @@ impl State {
     }
 
     /// Queues the writes of `blocks`, for each of which the caller has reserved a slot, and returns
-    /// their slots. A single block is left to its frame while no other one is being written.
+    /// their slots.
     pub fn start_block_writes(&mut self, blocks: &[&Pages]) -> SmallVec<[SlotIndex; 4]> {
-        if blocks.len() == 1
-            && self.log.unwritten_blocks.is_empty()
-            && !self.slots.has_block_writes()
-        {
-            return SmallVec::new();
-        }
         if blocks.len() > 1 && !self.is_above_quota() {
             self.slots.prefer_consecutive_slots(blocks.len() as u32);
         }
         blocks.iter().map_while(|block| self.slots.queue_block_write(block)).collect()
+    }
+
+    pub fn should_copy_block(&self) -> bool {
+        self.log.should_copy_block() && !self.slots.has_block_writes()
     }
 
     /// Has `block` written to a reserved slot before the open frame, unless it is durable in one. The

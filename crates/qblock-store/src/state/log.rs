@@ -21,6 +21,8 @@ use crate::{LogSequence, StoreFailed, WriteError};
 pub(crate) const MAX_CONCURRENT_FRAMES: usize = 4;
 /// A frame does not overlap one that started less than this before. Each costs a write and a flush.
 const MIN_OVERLAP_DELAY: Duration = Duration::from_micros(500);
+/// A disk on which a frame takes less syncs a second time sooner than it stores a block's copy.
+const MIN_FRAME_DURATION_FOR_COPY: Duration = Duration::from_micros(500);
 /// Log space that mutations leave for padding and for the proofs of the last frames, of a
 /// compaction and of a recovery.
 const SLACK_BYTES: u64 = ((MAX_CONCURRENT_FRAMES + 8) * PAGE_BYTES) as u64;
@@ -80,8 +82,9 @@ pub(crate) struct Log {
     pub unwritten_blocks: FxHashMap<SlotIndex, Pages>,
     /// The slots that recovery would write again from their copy, with the sequence of that entry.
     unproven_copies: VecDeque<(LogSequence, SlotIndex)>,
-    in_flight_count: usize,
-    last_seal_time: Option<Instant>,
+    /// Of the frames in flight, oldest first.
+    seal_times: VecDeque<Instant>,
+    last_frame_duration: Duration,
     last_sequence: LogSequence,
     reportable_sequence: LogSequence,
     /// Last reportable mutation of each block, until it is durable.
@@ -112,8 +115,8 @@ impl Log {
             open_attachments: Attachments::default(),
             unwritten_blocks: FxHashMap::default(),
             unproven_copies: VecDeque::new(),
-            in_flight_count: 0,
-            last_seal_time: None,
+            seal_times: VecDeque::new(),
+            last_frame_duration: Duration::ZERO,
             last_sequence: sequence,
             reportable_sequence: sequence,
             block_sequences: FxHashMap::default(),
@@ -189,7 +192,7 @@ impl Log {
 
     /// Returns the start of the first frame that is open or in flight.
     pub fn get_written_position(&self) -> u64 {
-        self.boundaries[self.boundaries.len() - 1 - self.in_flight_count].position
+        self.boundaries[self.boundaries.len() - 1 - self.seal_times.len()].position
     }
 
     /// Adopts `tail` and the `extents` that start there, both of which are durable.
@@ -277,6 +280,12 @@ impl Log {
         self.unwritten_blocks.insert(slot_index, block.clone());
     }
 
+    /// Returns whether the open frame would hold a copy of a block that is attached now, and that is
+    /// faster than a sync of the block before the frame.
+    pub fn should_copy_block(&self) -> bool {
+        self.unwritten_blocks.is_empty() && self.last_frame_duration >= MIN_FRAME_DURATION_FOR_COPY
+    }
+
     /// Records that the entries so far must be durable before the node reports the state of `key`'s
     /// block, or any state of the journal (R1).
     pub fn mark_reportable(&mut self, key: Option<BlockKey>) -> LogSequence {
@@ -319,9 +328,9 @@ impl Log {
                 && self.proof.requested <= self.durability.completed);
         // A snapshot overwrites the area that is current until all earlier frames are durable.
         let can_overlap = self.open_attachments.snapshot.is_none()
-            && self.last_seal_time.is_none_or(|time| now >= time + MIN_OVERLAP_DELAY);
+            && self.seal_times.back().is_none_or(|&time| now >= time + MIN_OVERLAP_DELAY);
         let frame_limit = if can_overlap { MAX_CONCURRENT_FRAMES } else { 1 };
-        if !is_due || self.in_flight_count >= frame_limit || self.failure.is_some() {
+        if !is_due || self.seal_times.len() >= frame_limit || self.failure.is_some() {
             return None;
         }
         if self.max_end_position == u64::MAX {
@@ -345,8 +354,7 @@ impl Log {
         self.boundaries.push_back(header.get_end(stored_bytes));
         self.durability.submitted = last_sequence;
         self.proof.submitted = proven_sequence;
-        self.in_flight_count += 1;
-        self.last_seal_time = Some(now);
+        self.seal_times.push_back(now);
         Some(SealedFrame { header, extents, attachments: mem::take(&mut self.open_attachments) })
     }
 
@@ -372,8 +380,8 @@ impl Log {
     }
 
     /// Records that the oldest frame in flight is durable.
-    pub fn complete_frame(&mut self, header: FrameHeader, attachments: &Attachments) {
-        self.in_flight_count -= 1;
+    pub fn complete_frame(&mut self, header: FrameHeader, attachments: &Attachments, now: Instant) {
+        self.last_frame_duration = now - self.seal_times.pop_front().expect("a frame is in flight");
         self.durability.completed = header.last_sequence;
         self.proof.completed = header.proven_sequence;
         while self.unproven_copies.pop_front_if(|copy| copy.0 <= header.proven_sequence).is_some() {

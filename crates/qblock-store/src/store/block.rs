@@ -36,6 +36,13 @@ impl Store {
         self.engine.write_blocks_ahead(blocks).await
     }
 
+    /// Returns whether a single block for which a client waits should skip [`Self::write_blocks_ahead`],
+    /// because syncs are slow and no other block is being written. Its frame then holds a copy of it,
+    /// which saves a sync and doubles its bytes.
+    pub fn should_copy_block(&self) -> bool {
+        self.engine.state().should_copy_block()
+    }
+
     /// Raises the key's prepared ballot to `ballot`. A key without an entry gets one with
     /// `initial_state`, which is `BlockState::from_floor` of the node's absence floor.
     pub fn prepare(
