@@ -26,6 +26,23 @@ A receive starts a branch only if its base is not directly below the head. A bra
   killed mirrors, nodes and controllers, switched sites, and compared every volume and snapshot after each complete cycle. In its first seven runs, with 105 such cycles, 45 killed mirrors,
   26 killed nodes or controllers and 16 switches, no content differed.
 
+## What an independent test found
+
+Each find was shown on real processes.
+
+| Find | Rule now | Rejected |
+| --- | --- | --- |
+| Volumes from 0.2.0 have `creation_id` 0, so two upgraded clusters had equal identities. A mirror from a second source took the first one's replica for its own, overwrote it, deleted its snapshots, and succeeded. A received clone got an unrelated parent that was created in the same second | The cluster's identifier replaces a missing `creation_id`. Such a volume's earlier replica counts as an orphan, and its earlier streams are no bases | Assigning an ID at the first `send`: a backup would then need the controllers |
+| A reused snapshot name kept its earlier content at the second site, in a successful cycle. If it was a golden image, the new clones were never copied, because an orphaned clone kept the earlier snapshot | The replica's snapshot is renamed, like a replica whose name is reused | Failing the cycle: replacing an image would stop the mirror until someone deletes the orphans |
+| Every cycle failed the readers of a replica | A snapshot without changes only seals the replica's empty head | Skipping it: the lag is the age of the last snapshot |
+| The mirror deleted snapshots that were being read, although the guide recommends reading them | An open snapshot stays, as with a schedule | |
+| The replica of a deleted parent outside the pool stayed `following` | Each replica of the link can become an orphan | |
+
+A snapshot that a site created is never deleted by a mirror into that site, so one that is deleted after a switch returns with the switch back. That errs toward keeping data, and stays.
+
+These passed: a `controller rebuild` of both sites during a receive, with a trash, a schedule and replicas; a writer, rename and forced revert during a receive; sizes that are no multiple
+of a sector; a multi-attach replica; a flattened replica; a killed `send`, which keeps no snapshot from expiring.
+
 ## Measurements
 
 `benchmarks/data_protection.py SCENARIO`, on a development build with six nodes on tmpfs. Other work kept the 32 cores at a load of 25 to 70, so trust the bytes more than the times.

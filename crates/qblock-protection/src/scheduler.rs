@@ -205,9 +205,8 @@ fn list_deletions(
             .take(count.saturating_sub(schedule.keep_count as usize))
     });
     let is_unused = |&layer_id: &_| {
-        let mut claims = volume.claims.iter().filter(|claim| claim.state.is_active());
         !parents.contains(&Parent { volume_id: volume.volume_id, layer_id })
-            && claims.all(|claim| claim.target.snapshot_layer_id != Some(layer_id))
+            && !volume.is_snapshot_open(layer_id)
     };
     (expired.map(|snapshot| snapshot.layer_id).filter(is_unused))
         .map(|layer_id| ProtectionCommand::DeleteSnapshot { layer_id })

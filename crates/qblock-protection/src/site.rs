@@ -6,23 +6,32 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use qblock_client::admin::Admin;
-use qblock_client::{Client, ClientConfig, ClientKind};
+use qblock_client::{Client, ClientConfig, ClientKind, ClusterDirectory};
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{ClusterState, Parent, Snapshot, VolumeEntry, VolumeId};
+use qblock_protocol::{
+    ClusterId, ClusterState, Parent, Snapshot, SnapshotIdentity, VolumeEntry, VolumeId,
+};
 
 pub(crate) struct Site {
     pub admin: Admin,
     pub client: Client,
+    pub cluster_id: ClusterId,
 }
 
 impl Site {
-    /// No other client may ever use the cluster view of `admin`.
-    pub fn new(admin: Admin, name: &str, kind: ClientKind) -> Self {
+    pub fn connect(directory: &ClusterDirectory, name: &str, kind: ClientKind) -> Result<Self> {
+        let (admin, cluster_id) =
+            (Admin::new(directory.connect(None)?), directory.certificate().cluster_id);
         // A copy reads each block once, and knows which.
         let (name, block_cache_bytes, read_ahead_bytes) = (name.into(), 0, 0);
         let config =
             ClientConfig { name, kind, block_cache_bytes, read_ahead_bytes, ..Default::default() };
-        Self { client: Client::new(Rc::clone(admin.cluster()), config), admin }
+        Ok(Self { client: Client::new(Rc::clone(admin.cluster()), config), admin, cluster_id })
+    }
+
+    /// `volume` must belong to this site.
+    pub fn compute_identity(&self, volume: &VolumeEntry, snapshot: &Snapshot) -> SnapshotIdentity {
+        volume.compute_snapshot_identity(self.cluster_id, snapshot)
     }
 
     /// The borrow must end before the next `await`.
@@ -49,19 +58,23 @@ impl Site {
         let state = self.get_state();
         let copies =
             (state.iter_volumes().filter(|volume| is_present(volume))).filter_map(|volume| {
-                Some((volume.volume_id, find_snapshot_content(volume, content_id)?))
+                Some((volume.volume_id, self.find_snapshot_content(volume, content_id)?))
             });
         let (volume_id, snapshot) = copies.max_by_key(|(_, snapshot)| snapshot.origin.is_some())?;
         Some(Parent { volume_id, layer_id: snapshot.layer_id })
+    }
+
+    pub fn find_snapshot_content<'a>(
+        &self,
+        volume: &'a VolumeEntry,
+        content_id: u64,
+    ) -> Option<&'a Snapshot> {
+        volume
+            .iter_live_snapshots()
+            .find(|it| self.compute_identity(volume, it).content_id == content_id)
     }
 }
 
 pub(crate) fn is_present(volume: &VolumeEntry) -> bool {
     volume.trash.is_none() && !volume.is_deleting()
-}
-
-pub(crate) fn find_snapshot_content(volume: &VolumeEntry, content_id: u64) -> Option<&Snapshot> {
-    volume
-        .iter_live_snapshots()
-        .find(|it| volume.compute_snapshot_identity(it).content_id == content_id)
 }

@@ -2,6 +2,7 @@
 
 use std::iter::successors;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -41,7 +42,7 @@ impl<'a> SnapshotSource<'a> {
             size_bytes: snapshot.size_bytes,
             created_unix_seconds: snapshot.created_unix_seconds,
             is_multi_attach: entry.is_multi_attach,
-            identity: entry.compute_snapshot_identity(snapshot),
+            identity: site.compute_identity(&entry, snapshot),
             base: describe_base(site, &entry, snapshot, base)?,
         };
         let export_name = format!("{}@{}", entry.name, snapshot.name);
@@ -59,9 +60,7 @@ impl<'a> SnapshotSource<'a> {
     /// Yields the changes in ascending order. They turn the base into the snapshot only if the stream
     /// ends without an error.
     pub fn read_changes(&self) -> impl Stream<Item = Result<Change>> {
-        let size_bytes = compute_device_bytes(self.header.size_bytes);
-        let ranges =
-            list_differences(self.site, self.entry.volume_id, self.layer_id, self.base, size_bytes);
+        let ranges = self.list_ranges();
         let read_range = async |Range { start, end }| {
             let segments = self.volume.read(start, (end - start) as usize).await?;
             let mut changes = convert_segments(start, segments);
@@ -75,6 +74,19 @@ impl<'a> SnapshotSource<'a> {
         (reads.chain(stream::once(async { self.check_unchanged().await.map(|()| Vec::new()) })))
             .map_ok(|changes| stream::iter(changes.into_iter().map(Ok)))
             .try_flatten()
+    }
+
+    /// Returns whether any block can differ from the base.
+    pub async fn has_changes(&self) -> Result<bool> {
+        if pin!(self.list_ranges()).try_next().await?.is_some() {
+            return Ok(true);
+        }
+        self.check_unchanged().await.map(|()| false)
+    }
+
+    fn list_ranges(&self) -> impl Stream<Item = Result<Range<u64>>> {
+        let size_bytes = compute_device_bytes(self.header.size_bytes);
+        list_differences(self.site, self.entry.volume_id, self.layer_id, self.base, size_bytes)
     }
 
     /// A loss can change a snapshot (R21), and the nodes purge a flattened clone's tombstones.
@@ -116,7 +128,7 @@ fn describe_base(
         base_snapshot.size_bytes <= snapshot.size_bytes,
         "the base {name:?} is larger than the snapshot, and a volume cannot shrink; choose another"
     );
-    let content_id = volume.compute_snapshot_identity(&base_snapshot).content_id;
+    let content_id = site.compute_identity(&volume, &base_snapshot).content_id;
     Ok(Some(Base { name, content_id, is_parent: base == DifferenceBase::Parent }))
 }
 

@@ -126,19 +126,24 @@ impl SnapshotTarget<'_> {
         let data_bytes = result?;
         let command = ProtectionCommand::FinishReceive {
             owner,
-            snapshot: ReceivedSnapshot {
-                name: header.snapshot_name.clone(),
-                size_bytes: header.size_bytes,
-                created_unix_seconds: header.created_unix_seconds,
-                creator: mirror.map(|step| step.creator).unwrap_or_default(),
-                origin: SnapshotOrigin { identity: header.identity, is_mirrored: mirror.is_some() },
-            },
+            snapshot: self.describe_snapshot(),
             loss_change_count: entry.loss_change_count,
             keeps_head: mirror.is_some_and(|step| step.keeps_head),
             replica: mirror.filter(|step| !step.keeps_head).map(|step| step.replica),
         };
         site.admin.run_protection_command(volume_id, command).await?;
         Ok(data_bytes)
+    }
+
+    pub fn describe_snapshot(&self) -> ReceivedSnapshot {
+        let Self { header, mirror, .. } = *self;
+        ReceivedSnapshot {
+            name: header.snapshot_name.clone(),
+            size_bytes: header.size_bytes,
+            created_unix_seconds: header.created_unix_seconds,
+            creator: mirror.map(|step| step.creator).unwrap_or_default(),
+            origin: SnapshotOrigin { identity: header.identity, is_mirrored: mirror.is_some() },
+        }
     }
 
     /// Repeats the choice of the base with the state in which the receive has begun.
@@ -149,7 +154,8 @@ impl SnapshotTarget<'_> {
                 .and_then(|layer_id| entry.find_layer_snapshot(layer_id))
                 .map(|snapshot| (Arc::clone(entry), snapshot.clone())),
         };
-        let content_id = base.map(|(volume, it)| volume.compute_snapshot_identity(&it).content_id);
+        let content_id =
+            base.map(|(volume, it)| self.site.compute_identity(&volume, &it).content_id);
         ensure!(
             content_id == self.header.base.as_ref().map(|base| base.content_id),
             "the base was deleted or has lost blocks meanwhile"

@@ -8,15 +8,14 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::{TryStreamExt, stream};
-use qblock_client::admin::Admin;
-use qblock_client::{ClientKind, DifferenceBase};
+use qblock_client::{ClientKind, ClusterDirectory, DifferenceBase};
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{STRIPE_BYTES, Snapshot, VolumeEntry};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::MAX_CONCURRENT_CHANGES;
-use crate::site::{Site, find_snapshot_content};
+use crate::site::Site;
 use crate::source::SnapshotSource;
 use crate::stream::{Change, Header, StreamError, StreamReader, StreamWriter};
 use crate::target::{Destination, SnapshotTarget, wait_for_rollback};
@@ -30,16 +29,14 @@ pub struct ReceiveReport {
 
 /// Writes the snapshot `name` to `output`, or its changes since the snapshot `base_name` of the same volume
 /// or its parent. Each name is a volume's and a snapshot's. After an error, the stream lacks its end.
-///
-/// No other client may ever use the cluster view of `admin`.
 pub async fn send_snapshot(
-    admin: Admin,
+    directory: &ClusterDirectory,
     name: (&str, &str),
     base_name: Option<(&str, &str)>,
     output: impl Write + Send + 'static,
     report_progress: impl Fn(u64),
 ) -> Result<()> {
-    let site = Site::new(admin, "send", ClientKind::ReadOnly);
+    let site = Site::connect(directory, "send", ClientKind::ReadOnly)?;
     let entry = site.admin.fetch_volume(name.0).await?;
     let base = base_name.map(|base_name| find_base(&site, &entry, base_name)).transpose()?;
     let (snapshot, base) = (get_snapshot(&entry, name.1)?, base.unwrap_or(DifferenceBase::Zeros));
@@ -106,10 +103,8 @@ async fn write_stream(
 
 /// Reads one stream from `input`, and creates its snapshot in the volume `name`. A volume that the stream
 /// creates belongs to `pool`, or else to its parent's.
-///
-/// No other client may ever use the cluster view of `admin`.
 pub async fn receive_snapshot(
-    admin: Admin,
+    directory: &ClusterDirectory,
     name: &str,
     pool: Option<String>,
     input: impl Read + Send + 'static,
@@ -119,7 +114,7 @@ pub async fn receive_snapshot(
     let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_CHANGES);
     thread::Builder::new().spawn(move || read_stream(input, header_sender, &sender))?;
     let header = header.await??;
-    let site = Site::new(admin, "receive", ClientKind::ReadWrite);
+    let site = Site::connect(directory, "receive", ClientKind::ReadWrite)?;
     wait_for_rollback(&site, |volume| volume.name == name).await?;
     let destination = find_destination(&site, &header, name, pool)?;
     let changes = stream::try_unfold(receiver, async |mut receiver| {
@@ -173,7 +168,7 @@ fn find_destination(
                     "volume {name:?} is not in that pool; omit --pool, or run `qblock volume set`"
                 );
             }
-            let base = (find_snapshot_content(&volume, base.content_id))
+            let base = (site.find_snapshot_content(&volume, base.content_id))
                 .ok_or_else(|| create_error(&base.name, &format!("a snapshot of {name:?}")))?;
             Ok(Destination::Existing { base_layer_id: Some(base.layer_id), volume })
         }

@@ -29,6 +29,8 @@ mod results;
 mod settings;
 mod snapshot;
 #[cfg(test)]
+mod test_catalog;
+#[cfg(test)]
 mod tests;
 mod trash;
 mod witness_lists;

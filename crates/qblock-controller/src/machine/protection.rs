@@ -1,5 +1,8 @@
 //! Dispatch of the commands behind the trash, schedules, received snapshots and replicas.
 
+#[cfg(test)]
+mod tests;
+
 use qblock_protocol::message::control::{ControlError, ProtectionCommand};
 use qblock_protocol::{SnapshotCreator, VolumeEntry, VolumeId};
 
@@ -70,6 +73,16 @@ impl StateMachine {
                 self.promote_volume(volume, is_forced, unix_seconds)
             }
             ProtectionCommand::MarkOrphaned => self.mark_replica_orphaned(volume),
+            ProtectionCommand::RenameSnapshot { layer_id, new_name, origin } => {
+                self.rename_replica_snapshot(volume, layer_id, new_name, origin, context)
+            }
+            ProtectionCommand::AddUnchangedSnapshot {
+                base_layer_id: layer_id,
+                snapshot,
+                loss_change_count: loss_count,
+                replica,
+            } => self
+                .add_unchanged_snapshot(volume, layer_id, snapshot, loss_count, replica, context),
         }
     }
 

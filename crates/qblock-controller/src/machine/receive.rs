@@ -5,13 +5,16 @@ use std::collections::BTreeSet;
 use qblock_protocol::message::control::{
     ControlError, OpenTarget, ReceivedSnapshot, ReceivedVolume,
 };
-use qblock_protocol::{ClaimState, Holder, LayerId, Receive, Replica, Snapshot, VolumeEntry};
+use qblock_protocol::{
+    ClaimState, Holder, LayerId, Receive, Replica, Snapshot, VolumeEntry, guard,
+};
 use shell_words::quote;
 
 use super::access::{check_closed, restore_closed_claims};
 use super::catalog::CommandContext;
 use super::deletion::REVERTED_HEAD_NAME;
 use super::released_names::format_snapshot_key;
+use super::replica::get_replica;
 use super::snapshot::{check_snapshot_name, get_layer_snapshot};
 use super::{CommandResult, StateMachine};
 use crate::validation::{ensure_argument, validate_label, validate_volume_size};
@@ -59,11 +62,11 @@ impl StateMachine {
     ) -> CommandResult {
         validate_label("owner name", &owner.name)?;
         check_not_receiving(&volume)?;
-        if is_mirror {
-            ensure_argument!(volume.replica.is_some(), "volume {:?} was promoted", volume.name);
-        } else {
+        if !is_mirror {
             volume.check_receiver(None)?;
             check_closed(&volume, OpenTarget::Head)?;
+        } else if guard!("protection.mirror-writes-only-replicas") {
+            get_replica(&volume)?;
         }
         check_snapshot_name(&volume, snapshot_name)?;
         self.check_snapshot_limit(&volume)?;
@@ -92,7 +95,7 @@ impl StateMachine {
         Ok(self.publish_volume(volume))
     }
 
-    /// The caller has passed [`check_owner`].
+    /// The caller has checked that the head has the content of `snapshot`.
     pub(super) fn finish_receive(
         &mut self,
         mut volume: VolumeEntry,
@@ -104,7 +107,8 @@ impl StateMachine {
     ) -> CommandResult {
         let ReceivedSnapshot { name, size_bytes, created_unix_seconds, creator, origin } = snapshot;
         ensure_argument!(
-            loss_change_count == volume.loss_change_count,
+            loss_change_count == volume.loss_change_count
+                || !guard!("protection.loss-fails-receive"),
             "the losses of volume {:?} changed during the receive; check `qblock loss list {}`, and \
              run the command again",
             volume.name,
@@ -168,11 +172,10 @@ impl StateMachine {
 
     /// The caller has started a new head layer.
     fn end_receive(&self, volume: &mut VolumeEntry, restores_head: bool) {
+        let Some(receive) = volume.receive.take() else { return };
         self.revoke_writers(volume, ClaimState::Displaced);
-        let Some(layer_id) = volume.receive.take().and_then(|it| it.rollback_layer_id) else {
-            return;
-        };
-        if restores_head {
+        let Some(layer_id) = receive.rollback_layer_id else { return };
+        if restores_head && guard!("protection.rollback-restores-head") {
             volume.branches.insert(volume.head_layer_id, layer_id);
         }
         self.add_deletion_intent(volume, Some(layer_id));
@@ -188,7 +191,8 @@ pub(super) fn check_not_receiving(volume: &VolumeEntry) -> Result<(), ControlErr
 
 pub(super) fn check_owner(volume: &VolumeEntry, owner: &Holder) -> Result<(), ControlError> {
     ensure_argument!(
-        volume.receive.as_ref().is_some_and(|receive| receive.owner == *owner),
+        volume.receive.as_ref().is_some_and(|receive| receive.owner == *owner)
+            || !guard!("protection.only-owner-finishes"),
         "the receive into volume {:?} was rolled back, after a promotion or a lost connection to the \
          controllers; run the command again",
         volume.name

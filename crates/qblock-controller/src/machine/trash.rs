@@ -1,7 +1,7 @@
 //! Deleted volumes that can be restored.
 
 use qblock_protocol::message::control::{ControlError, OpenTarget};
-use qblock_protocol::{ClaimState, Trash, VolumeEntry};
+use qblock_protocol::{ClaimState, Trash, VolumeEntry, guard};
 
 use super::access::check_closed;
 use super::catalog::CommandContext;
@@ -16,7 +16,7 @@ impl StateMachine {
         is_forced: bool,
         unix_seconds: u64,
     ) -> CommandResult {
-        if volume.is_protected {
+        if volume.is_protected && guard!("protection.protected-volume-stays") {
             return Err(ControlError::VolumeProtected { name: volume.name });
         }
         let pool = volume.pool.as_ref().and_then(|name| self.cluster().pools().get(name));
@@ -59,7 +59,9 @@ impl StateMachine {
     ) -> CommandResult {
         get_trash(&volume)?;
         self.check_new_name(&name)?;
-        if let Some(parent) = volume.parent {
+        if let Some(parent) =
+            volume.parent.filter(|_| guard!("protection.parent-is-restored-first"))
+        {
             let parent = self.get_volume(parent.volume_id)?;
             ensure_argument!(
                 parent.trash.is_none(),
@@ -83,7 +85,9 @@ impl StateMachine {
     ) -> CommandResult {
         let Trash { expires_unix_seconds, .. } = get_trash(&volume)?;
         ensure_argument!(
-            !requires_expiry || unix_seconds >= *expires_unix_seconds,
+            !requires_expiry
+                || unix_seconds >= *expires_unix_seconds
+                || !guard!("protection.purge-needs-expiry"),
             "{:?} has not expired by the leader's clock",
             volume.name
         );

@@ -234,6 +234,7 @@ impl Leader {
             command:
                 ProtectionCommand::CreateScheduledSnapshot { .. }
                 | ProtectionCommand::CreateMirrorSnapshot { .. }
+                | ProtectionCommand::AddUnchangedSnapshot { .. }
                 | ProtectionCommand::BeginReceive { .. },
             ..
         }

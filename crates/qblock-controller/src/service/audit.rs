@@ -110,6 +110,8 @@ fn get_protection_action(command: &ProtectionCommand) -> &'static str {
         P::Demote => "mirror.demote",
         P::Resync => "mirror.resync",
         P::Promote { .. } => "mirror.promote",
+        P::RenameSnapshot { .. } => "snapshot.rename",
+        P::AddUnchangedSnapshot { .. } => "snapshot.create",
         P::MarkOrphaned => "mirror.orphan",
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use qblock_client::admin::{Admin, AdminError};
+use qblock_client::admin::AdminError;
 use qblock_client::{ClientKind, ClusterDirectory};
 use qblock_protocol::message::control::{
     AdminCommand, ControlError, PoolCommand, ProtectionCommand,
@@ -73,13 +73,10 @@ impl Mirror {
     ) -> Result<CycleReport> {
         let start_time = Instant::now();
         let cluster_ids = [source, target].map(|it| it.certificate().cluster_id.get());
-        let connect = |directory: &ClusterDirectory, kind| {
-            anyhow::Ok(Site::new(Admin::new(directory.connect(None)?), "mirror", kind))
-        };
         let cycle = Cycle {
             mirror: self,
-            source: connect(source, ClientKind::ReadOnly)?,
-            target: connect(target, ClientKind::ReadWrite)?,
+            source: Site::connect(source, "mirror", ClientKind::ReadOnly)?,
+            target: Site::connect(target, "mirror", ClientKind::ReadWrite)?,
             link_id: (xxh3_64(&(cluster_ids[0] ^ cluster_ids[1]).to_le_bytes()) as u32).max(1),
             copied_bytes: Cell::new(0),
             next_change_time: Cell::new(start_time),
@@ -163,22 +160,21 @@ impl Cycle<'_> {
 
     /// A replica outlasts its source, because a mirror also protects against a wrong deletion.
     async fn mark_orphans(&self) -> Result<()> {
-        let pool_name = Some(&self.mirror.pool_name);
+        let mut replicas =
+            Vec::from_iter(self.target.get_state().iter_volumes().filter_map(|volume| {
+                let replica = volume.replica.filter(|it| it.link_id == self.link_id)?;
+                (is_present(volume) && replica.role != ReplicaRole::Orphaned)
+                    .then(|| (volume.volume_id, volume.compute_lineage_id(self.target.cluster_id)))
+            }));
+        // The source's state must be the newer one, because another pool's mirror also creates replicas.
+        self.source.admin.merge_leader_state().await.context("cannot reach the source")?;
         let lineage_ids = BTreeSet::from_iter(
             (self.source.get_state().iter_volumes())
                 .filter(|volume| is_present(volume))
-                .map(|volume| volume.compute_lineage_id()),
+                .map(|volume| volume.compute_lineage_id(self.source.cluster_id)),
         );
-        let orphan_ids =
-            Vec::from_iter(self.target.get_state().iter_volumes().filter_map(|volume| {
-                let replica = volume.replica.filter(|it| it.link_id == self.link_id)?;
-                (is_present(volume)
-                    && volume.pool.as_ref() == pool_name
-                    && replica.role != ReplicaRole::Orphaned
-                    && !lineage_ids.contains(&volume.compute_lineage_id()))
-                .then_some(volume.volume_id)
-            }));
-        for volume_id in orphan_ids {
+        replicas.retain(|(_, lineage_id)| !lineage_ids.contains(lineage_id));
+        for (volume_id, _) in replicas {
             self.target
                 .admin
                 .run_protection_command(volume_id, ProtectionCommand::MarkOrphaned)

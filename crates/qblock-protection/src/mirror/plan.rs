@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qblock_protocol::{LayerId, ReplicaRole, Snapshot, SnapshotCreator, VolumeEntry};
+use qblock_protocol::{ClusterId, LayerId, ReplicaRole, Snapshot, SnapshotCreator, VolumeEntry};
 
 use crate::target::find_snapshot_below_head;
 
@@ -22,23 +22,37 @@ pub(super) fn format_snapshot_prefix(link_id: u32) -> String {
 pub(super) struct Pair<'a> {
     source: &'a VolumeEntry,
     target: Option<&'a VolumeEntry>,
+    /// Of the source and of the target.
+    cluster_ids: [ClusterId; 2],
     prefix: String,
     /// The replica's copy of each of the source's snapshots that has one, by the source's layer.
     copies: BTreeMap<LayerId, &'a Snapshot>,
 }
 
 impl<'a> Pair<'a> {
-    pub fn new(source: &'a VolumeEntry, target: Option<&'a VolumeEntry>, link_id: u32) -> Self {
+    pub fn new(
+        source: &'a VolumeEntry,
+        target: Option<&'a VolumeEntry>,
+        cluster_ids: [ClusterId; 2],
+        link_id: u32,
+    ) -> Self {
         let copies_by_id = BTreeMap::from_iter(target.into_iter().flat_map(|target| {
             target
                 .iter_live_snapshots()
-                .map(|it| (target.compute_snapshot_identity(it).snapshot_id, it))
+                .map(|it| (target.compute_snapshot_identity(cluster_ids[1], it).snapshot_id, it))
         }));
         let copies = source.iter_live_snapshots().filter_map(|snapshot| {
-            let snapshot_id = source.compute_snapshot_identity(snapshot).snapshot_id;
+            let snapshot_id =
+                source.compute_snapshot_identity(cluster_ids[0], snapshot).snapshot_id;
             Some((snapshot.layer_id, *copies_by_id.get(&snapshot_id)?))
         });
-        Self { source, target, prefix: format_snapshot_prefix(link_id), copies: copies.collect() }
+        Self {
+            source,
+            target,
+            cluster_ids,
+            prefix: format_snapshot_prefix(link_id),
+            copies: copies.collect(),
+        }
     }
 
     pub fn has_copy(&self, layer_id: LayerId) -> bool {
@@ -99,11 +113,11 @@ impl<'a> Pair<'a> {
     /// Returns the layers, in the source and in the replica, of the common snapshot that is likely to differ
     /// least from `snapshot`.
     pub fn select_base(&self, snapshot: &Snapshot) -> Option<(LayerId, LayerId)> {
-        let (source, target) = (self.source, self.target?);
+        let (source, target, cluster_ids) = (self.source, self.target?, self.cluster_ids);
         let candidates = source.iter_live_snapshots().filter_map(|base| {
             let copy = self.copies.get(&base.layer_id)?;
-            let is_intact = source.compute_snapshot_identity(base).content_id
-                == target.compute_snapshot_identity(copy).content_id;
+            let is_intact = source.compute_snapshot_identity(cluster_ids[0], base).content_id
+                == target.compute_snapshot_identity(cluster_ids[1], copy).content_id;
             (is_intact && base.size_bytes <= snapshot.size_bytes)
                 .then_some((base.layer_id, copy.layer_id))
         });
@@ -111,6 +125,17 @@ impl<'a> Pair<'a> {
             let distance = layer_id.get().abs_diff(snapshot.layer_id.get());
             (!source.is_in_chain(layer_id, snapshot.layer_id), distance)
         })
+    }
+
+    /// Lists the replica's snapshots whose names the source has for other snapshots.
+    pub fn list_name_conflicts(&self) -> Vec<&'a Snapshot> {
+        let Some(target) = self.target.filter(|it| it.replica.is_some()) else { return Vec::new() };
+        let by_name = BTreeMap::from_iter(target.iter_live_snapshots().map(|it| (&it.name, it)));
+        let conflicts = self.source.iter_live_snapshots().filter_map(|snapshot| {
+            let other = *by_name.get(&snapshot.name)?;
+            (self.copies.get(&snapshot.layer_id) != Some(&other)).then_some(other)
+        });
+        conflicts.collect()
     }
 
     /// Returns whether the replica already has a later snapshot than the source's at `layer_id`.
@@ -126,7 +151,7 @@ impl<'a> Pair<'a> {
     }
 
     /// Lists the replica's old mirror snapshots, and its copies of deleted snapshots. The copies of the
-    /// source's `parent_layer_ids` stay, because their clones can be copied later.
+    /// source's `parent_layer_ids` stay, because their clones can be copied later. So do the open ones.
     pub fn list_expired_target_layers(&self, parent_layer_ids: &BTreeSet<LayerId>) -> Vec<LayerId> {
         let source_ids =
             self.list_kept_layers().into_iter().chain(parent_layer_ids.iter().copied());
@@ -136,12 +161,14 @@ impl<'a> Pair<'a> {
             true => !kept_ids.contains(&snapshot.layer_id),
             false => self.is_copy_of_deleted(snapshot),
         };
-        let snapshots = self.target.into_iter().flat_map(VolumeEntry::iter_live_snapshots);
+        let snapshots = self.target.into_iter().flat_map(|target| {
+            target.iter_live_snapshots().filter(|it| !target.is_snapshot_open(it.layer_id))
+        });
         snapshots.filter(is_expired).map(|snapshot| snapshot.layer_id).collect()
     }
 
     /// Returns whether a mirror has copied the replica's `snapshot` from one that no longer exists.
-    pub fn is_copy_of_deleted(&self, snapshot: &Snapshot) -> bool {
+    fn is_copy_of_deleted(&self, snapshot: &Snapshot) -> bool {
         snapshot.origin.is_some_and(|origin| origin.is_mirrored) && !self.is_copy(snapshot)
     }
 

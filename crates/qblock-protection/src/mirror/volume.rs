@@ -12,9 +12,9 @@ use qblock_protocol::{
     LayerId, Parent, Replica, ReplicaRole, SnapshotCreator, VolumeEntry, VolumeId,
 };
 
-use super::plan::{Pair, format_snapshot_prefix};
+use super::plan::{Pair, format_snapshot_prefix, is_original};
 use super::{Cycle, Task};
-use crate::site::{Site, find_snapshot_content, is_present};
+use crate::site::{Site, is_present};
 use crate::source::SnapshotSource;
 use crate::target::{Destination, MirrorStep, SnapshotTarget, create_divergence_error};
 
@@ -43,7 +43,7 @@ impl Cycle<'_> {
             );
             return Ok(false);
         }
-        let pair = Pair::new(source, target.as_deref(), self.link_id);
+        let pair = self.create_pair(source, target.as_deref());
         if pair.has_diverged() {
             return Err(create_divergence_error(&source.name));
         }
@@ -55,11 +55,12 @@ impl Cycle<'_> {
         let name = format!("{}{:08x}", format_snapshot_prefix(self.link_id), rand::random::<u32>());
         let command = ProtectionCommand::CreateMirrorSnapshot { snapshot_name: name.clone() };
         self.source.admin.run_protection_command(volume_id, command).await?;
+        self.free_snapshot_names(volume_id).await?;
 
         let (source, target) = self.get_entries(volume_id)?;
         let last_layer_id =
             source.find_snapshot(&name).context("its snapshot was deleted")?.layer_id;
-        let pair = Pair::new(&source, target.as_deref(), self.link_id);
+        let pair = self.create_pair(&source, target.as_deref());
         for layer_id in pair.list_missing_layers(last_layer_id, &task.parent_layer_ids) {
             let result = self.copy_snapshot(volume_id, layer_id).await;
             if result.is_err()
@@ -75,9 +76,12 @@ impl Cycle<'_> {
 
     /// Copies only the snapshots that the pool's clones need, of a volume that this mirror does not follow.
     async fn copy_parent(&self, source: &VolumeEntry, task: &Task) -> Result<()> {
+        if is_original(source) {
+            self.free_snapshot_names(source.volume_id).await?;
+        }
         for &layer_id in &task.parent_layer_ids {
             let (source, target) = self.get_entries(source.volume_id)?;
-            let pair = Pair::new(&source, target.as_deref(), self.link_id);
+            let pair = self.create_pair(&source, target.as_deref());
             if pair.has_copy(layer_id) {
                 continue;
             }
@@ -93,12 +97,9 @@ impl Cycle<'_> {
         if let Some(pool_name) = &self.source.get_volume(volume_id)?.pool {
             self.create_pool(pool_name).await?;
         }
-        if !self.free_snapshot_name(volume_id, layer_id).await? {
-            return Ok(());
-        }
         let (source, target) = self.get_entries(volume_id)?;
         let snapshot = source.find_layer_snapshot(layer_id).context("the snapshot was deleted")?;
-        let pair = Pair::new(&source, target.as_deref(), self.link_id);
+        let pair = self.create_pair(&source, target.as_deref());
         let (base, destination) = match target.clone() {
             Some(volume) => {
                 let (base_layer_id, copy_layer_id) = pair.select_base(snapshot).unzip();
@@ -120,45 +121,48 @@ impl Cycle<'_> {
         let role = if is_final { ReplicaRole::Synchronized } else { ReplicaRole::Following };
         let step = MirrorStep {
             replica: Replica { role, link_id: self.link_id },
-            lineage_id: source.compute_lineage_id(),
+            lineage_id: source.compute_lineage_id(self.source.cluster_id),
             creator: snapshot.creator,
             keeps_head: pair.has_later_copy(layer_id),
         };
         self.source.admin.record_export(&format!("{}@{}", source.name, snapshot.name)).await?;
         let reader = SnapshotSource::open(&self.source, source.clone(), snapshot, base).await?;
-        let changes = reader.read_changes().and_then(async |change| {
-            self.wait_for_bandwidth(change.parts.iter().map(Bytes::len).sum()).await;
-            Ok(change)
-        });
-        let writer =
-            SnapshotTarget { site: &self.target, header: &reader.header, mirror: Some(step) };
-        let result = writer.receive_changes(destination, changes).await;
+        let result = self.copy_changes(&reader, destination, step).await;
         reader.close().await;
         self.copied_bytes.set(self.copied_bytes.get() + result?);
         Ok(())
     }
 
-    /// Deletes the replica's outdated snapshot that has the name of the source's at `layer_id`. Returns `false`
-    /// if that must stay.
-    async fn free_snapshot_name(&self, volume_id: VolumeId, layer_id: LayerId) -> Result<bool> {
-        let (source, target) = self.get_entries(volume_id)?;
-        let Some(target) = target else { return Ok(true) };
-        let snapshot = source.find_layer_snapshot(layer_id).context("the snapshot was deleted")?;
-        let Some(other) = target.find_snapshot(&snapshot.name) else { return Ok(true) };
-        if Pair::new(&source, Some(&target), self.link_id).is_copy_of_deleted(other) {
-            delete_snapshots(&self.target, target.volume_id, vec![other.layer_id]).await?;
+    /// Returns the size of the copied data. A snapshot without changes needs no receive, which would fail the
+    /// readers of the replica's head.
+    async fn copy_changes(
+        &self,
+        reader: &SnapshotSource<'_>,
+        destination: Destination,
+        step: MirrorStep,
+    ) -> Result<u64> {
+        let writer =
+            SnapshotTarget { site: &self.target, header: &reader.header, mirror: Some(step) };
+        if let Destination::Existing { volume, base_layer_id: Some(base_layer_id) } = &destination
+            && !step.keeps_head
+            && volume.is_replica_of_snapshot(*base_layer_id)
+            && reader.header.size_bytes <= volume.size_bytes
+            && !reader.has_changes().await?
+        {
+            let command = ProtectionCommand::AddUnchangedSnapshot {
+                base_layer_id: *base_layer_id,
+                snapshot: writer.describe_snapshot(),
+                loss_change_count: volume.loss_change_count,
+                replica: step.replica,
+            };
+            self.target.admin.run_protection_command(volume.volume_id, command).await?;
+            return Ok(0);
         }
-        let is_free =
-            self.target.get_volume(target.volume_id)?.find_snapshot(&other.name).is_none();
-        if !is_free {
-            let (volume, snapshot) = (&target.name, &other.name);
-            tracing::warn!(
-                volume,
-                snapshot,
-                "skipping a snapshot whose name the replica has for another"
-            );
-        }
-        Ok(is_free)
+        let changes = reader.read_changes().and_then(async |change| {
+            self.wait_for_bandwidth(change.parts.iter().map(Bytes::len).sum()).await;
+            Ok(change)
+        });
+        writer.receive_changes(destination, changes).await
     }
 
     /// Returns `None` if `source` has no parent, or a loss has changed the parent or its copy.
@@ -166,13 +170,14 @@ impl Cycle<'_> {
         let Some((parent, snapshot)) = self.source.find_parent(source.parent) else {
             return Ok(None);
         };
-        let content_id = parent.compute_snapshot_identity(&snapshot).content_id;
+        let content_id = self.source.compute_identity(&parent, &snapshot).content_id;
         let replica = self.find_replica(&parent);
         let copy = replica.as_ref().and_then(|replica| {
-            let layer_id = find_snapshot_content(replica, content_id)?.layer_id;
+            let layer_id = self.target.find_snapshot_content(replica, content_id)?.layer_id;
             Some(Parent { volume_id: replica.volume_id, layer_id })
         });
-        if copy.is_none() && !Pair::new(&parent, replica.as_deref(), 0).has_copy(snapshot.layer_id)
+        if copy.is_none()
+            && !self.create_pair(&parent, replica.as_deref()).has_copy(snapshot.layer_id)
         {
             bail!(
                 "its parent {:?} is not copied yet",
@@ -204,7 +209,7 @@ impl Cycle<'_> {
     async fn delete_expired_snapshots(&self, volume_id: VolumeId, task: &Task) -> Result<()> {
         let (source, target) = self.get_entries(volume_id)?;
         let Some(target) = target.filter(|target| target.replica.is_some()) else { return Ok(()) };
-        let pair = Pair::new(&source, Some(&target), self.link_id);
+        let pair = self.create_pair(&source, Some(&target));
         // Another mirror can have received a snapshot that the cached state of the source lacks.
         if !pair.has_diverged() {
             let layer_ids = pair.list_expired_target_layers(&task.parent_layer_ids);
@@ -224,11 +229,20 @@ impl Cycle<'_> {
         Ok((source, target))
     }
 
+    pub(super) fn create_pair<'a>(
+        &self,
+        source: &'a VolumeEntry,
+        target: Option<&'a VolumeEntry>,
+    ) -> Pair<'a> {
+        Pair::new(source, target, [self.source.cluster_id, self.target.cluster_id], self.link_id)
+    }
+
     /// Finds the target's volume that stems from `source`, or from which `source` stems.
     fn find_replica(&self, source: &VolumeEntry) -> Option<Arc<VolumeEntry>> {
-        let (state, lineage_id) = (self.target.get_state(), source.compute_lineage_id());
+        let (state, lineage_id) =
+            (self.target.get_state(), source.compute_lineage_id(self.source.cluster_id));
         let is_related = |volume: &&Arc<VolumeEntry>| {
-            is_present(volume) && volume.compute_lineage_id() == lineage_id
+            is_present(volume) && volume.compute_lineage_id(self.target.cluster_id) == lineage_id
         };
         (state.find_volume(&source.name).filter(is_related))
             .or_else(|| state.iter_volumes().find(is_related))

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{AccessRefusal, Claim, Holder, Snapshot, VolumeEntry};
-use crate::LayerId;
+use crate::{ClusterId, LayerId, VolumeId, guard};
 
 /// Marks a deleted volume that can be restored. The entry's own name is then one that no export can have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,20 +91,34 @@ fn compute_hash(value: &impl Serialize) -> u64 {
 
 impl VolumeEntry {
     /// Returns the value that a volume shares with its replicas, also after a rename or promotion.
-    pub fn compute_lineage_id(&self) -> u64 {
-        self.lineage_id.unwrap_or_else(|| compute_hash(&(self.creation_id, self.volume_id)))
+    pub fn compute_lineage_id(&self, cluster_id: ClusterId) -> u64 {
+        self.lineage_id.unwrap_or_else(|| compute_hash(&self.get_global_id(cluster_id)))
+    }
+
+    /// Returns a value that no volume of any other cluster has. `cluster_id` is that of the volume's own.
+    fn get_global_id(&self, cluster_id: ClusterId) -> (u64, VolumeId) {
+        match self.creation_id {
+            0 if guard!("protection.identity-includes-cluster") => {
+                (cluster_id.get(), self.volume_id)
+            }
+            creation_id => (creation_id, self.volume_id),
+        }
     }
 
     /// Streams and other clusters store the result, so its computation must never change.
-    pub fn compute_snapshot_identity(&self, snapshot: &Snapshot) -> SnapshotIdentity {
+    pub fn compute_snapshot_identity(
+        &self,
+        cluster_id: ClusterId,
+        snapshot: &Snapshot,
+    ) -> SnapshotIdentity {
         let Snapshot { name, layer_id, size_bytes, created_unix_seconds, .. } = snapshot;
-        let volume = (self.creation_id, self.volume_id);
+        let volume = self.get_global_id(cluster_id);
         let own_id = compute_hash(&(volume, name, layer_id, size_bytes, created_unix_seconds));
         let mut identity = match snapshot.origin {
             Some(origin) => origin.identity,
             None => SnapshotIdentity { snapshot_id: own_id, content_id: own_id },
         };
-        if *layer_id < self.loss_layer_id {
+        if *layer_id < self.loss_layer_id && guard!("protection.loss-changes-identity") {
             identity.content_id = compute_hash(&(own_id, self.loss_change_count));
         }
         identity
@@ -121,14 +135,33 @@ impl VolumeEntry {
         self.iter_live_snapshots().find(|snapshot| snapshot.layer_id == layer_id)
     }
 
+    /// Returns whether this is a replica whose head is empty and lies directly on the snapshot at `layer_id`.
+    pub fn is_replica_of_snapshot(&self, layer_id: LayerId) -> bool {
+        use ReplicaRole::{Following, Orphaned, Synchronized};
+        // In these roles, a receive has started the head, and only a further one can write to it.
+        self.replica.is_some_and(|it| matches!(it.role, Following | Synchronized | Orphaned))
+            && self.receive.is_none()
+            && self.get_lower_layer(self.head_layer_id) == Some(layer_id)
+    }
+
+    /// Returns whether a client has the snapshot at `layer_id` open.
+    pub fn is_snapshot_open(&self, layer_id: LayerId) -> bool {
+        let mut claims = self.claims.iter().filter(|claim| claim.state.is_active());
+        claims.any(|claim| claim.target.snapshot_layer_id == Some(layer_id))
+    }
+
     /// Refuses a write to a replica or during a receive, unless `claim` is the receiver's.
     pub fn check_receiver(&self, claim: Option<&Claim>) -> Result<(), AccessRefusal> {
         let name = || self.name.clone();
         match (&self.receive, self.replica) {
             (Some(receive), _) if claim.is_some_and(|it| it.owner == receive.owner) => Ok(()),
-            (_, Some(_)) => Err(AccessRefusal::Replica { name: name() }),
-            (Some(_), None) => Err(AccessRefusal::Receiving { name: name() }),
-            (None, None) => Ok(()),
+            (_, Some(_)) if guard!("protection.replica-refuses-writes") => {
+                Err(AccessRefusal::Replica { name: name() })
+            }
+            (Some(_), _) if guard!("protection.receive-refuses-writes") => {
+                Err(AccessRefusal::Receiving { name: name() })
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -39,6 +39,7 @@ pub enum Command {
 
 impl Command {
     pub(super) async fn run(self, options: &GlobalOptions, admin: Admin) -> Result<()> {
+        let directory = options.open_directory()?;
         let progress = create_progress_bar(None)?;
         let report_progress = |offset| progress.set_position(offset);
         match self {
@@ -46,12 +47,14 @@ impl Command {
                 let output = open_standard_stream(stdout(), "standard output")?;
                 admin.record_export(&format!("{}@{}", name.volume, name.snapshot)).await?;
                 let base_name = from.as_ref().map(SnapshotName::get_parts);
-                (send_snapshot(admin, name.get_parts(), base_name, output, report_progress).await)
+                (send_snapshot(&directory, name.get_parts(), base_name, output, report_progress)
+                    .await)
                     .with_context(|| format!("cannot send {name}"))
             }
             Self::Receive { name, pool } => {
                 let input = open_standard_stream(stdin(), "standard input")?;
-                let report = (receive_snapshot(admin, &name, pool, input, report_progress).await)
+                let report = (receive_snapshot(&directory, &name, pool, input, report_progress)
+                    .await)
                     .with_context(|| format!("cannot receive into volume {name:?}"))?;
                 progress.finish_and_clear();
                 options.output.print_report(&report, |report| {

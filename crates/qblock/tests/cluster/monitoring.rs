@@ -310,6 +310,49 @@ fn uses_only_exported_metrics_in_valid_alert_rules() {
     ));
 }
 
+/// `promtool` evaluates the rules on the monitor's samples, which it repeats for longer than each `for`.
+#[test]
+#[ignore = "requires promtool and curl"]
+fn raises_alerts_of_stopped_scheduler_paused_schedule_and_late_mirror() {
+    let cluster = start_cluster_with_data();
+    cluster.kill_process("scheduler-0");
+    add_schedule_and_mirror(&cluster);
+    cluster.run("pool set compositing --quota 1MiB");
+    cluster.run("pool create show");
+    cluster.run("volume create disk --size 1MiB --pool show");
+    cluster.run("schedule create often --pool show --every 10s --keep 1");
+    let address = get_monitor_address(&cluster);
+    let metrics = wait_until(
+        || cluster.run_script(&format!("curl --fail --silent http://{address}/metrics")),
+        |metrics| {
+            metrics.contains(r#"overdue_volumes{schedule="often",pool="show"} 1"#)
+                && metrics.contains(r#"paused{schedule="yearly",pool="compositing"} 1"#)
+        },
+    );
+
+    let series = (metrics.lines())
+        .filter(|line| line.starts_with("qblock_schedule_") || line.starts_with("qblock_mirror_"))
+        .filter_map(|line| line.rsplit_once(' '))
+        .map(|(series, value)| json!({ "series": series, "values": format!("{value}+0x20") }));
+    let alerts = [
+        ("QblockScheduleOverdue", "show"),
+        ("QblockSchedulePaused", "compositing"),
+        ("QblockMirrorLag", "compositing"),
+    ];
+    let checks = alerts.map(|(name, pool)| {
+        json!({
+            "expr": format!(r#"sum by (pool) (ALERTS{{alertname="{name}",alertstate="firing"}})"#),
+            "eval_time": "20m",
+            "exp_samples": [{ "labels": format!(r#"{{pool="{pool}"}}"#), "value": 1 }],
+        })
+    });
+    let series = Vec::from_iter(series);
+    let test = json!({ "interval": "1m", "input_series": series, "promql_expr_test": checks });
+    let config = json!({ "rule_files": [RULES_PATH], "tests": [test] });
+    fs::write(cluster.resolve_path("tests.yml"), config.to_string()).unwrap();
+    cluster.run_script("promtool test rules tests.yml");
+}
+
 #[test]
 #[ignore = "requires openssl and curl"]
 fn serves_metrics_over_tls_only_to_client_with_certificate() {

@@ -2,55 +2,14 @@
 
 use qblock_protocol::Role;
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, Caller, CommandOptions, ControlError, PoolCommand, TargetIdentity,
-    VolumeCommand,
+    AdminCommand, Caller, CommandOptions, ControlError, PoolCommand, TargetIdentity, VolumeCommand,
 };
-use qblock_protocol::{AttachEpoch, Revision};
 
-use crate::machine::{AdminRequest, Output, StateMachine, Survey};
+use crate::machine::test_catalog::Catalog;
 
 const DELETE: VolumeCommand = VolumeCommand::Delete { is_forced: true };
 
-#[derive(Default)]
-struct Catalog {
-    machine: StateMachine,
-    last_request_id: u64,
-}
-
 impl Catalog {
-    fn run_command(
-        &mut self,
-        command: AdminCommand,
-        pool: Option<&str>,
-        options: &CommandOptions,
-    ) -> Result<(), ControlError> {
-        let mut stored_fence = None;
-        loop {
-            self.last_request_id += 1;
-            let (request_id, command, pool) =
-                (self.last_request_id, command.clone(), pool.map(Into::into));
-            let request = Administer { request_id, command, pool, stored_fence };
-            let (options, survey) = (options.clone().into(), Survey::default());
-            let output = self.machine.apply_admin_request(AdminRequest {
-                request,
-                options,
-                unix_seconds: 0,
-                survey,
-            })?;
-            self.machine.complete_deletions(Revision::MAX);
-            let Output::FenceRequired(volume_id) = output else { return Ok(()) };
-            stored_fence = Some((volume_id, AttachEpoch::MAX));
-        }
-    }
-
-    fn change_volume(
-        &mut self,
-        command: VolumeCommand,
-        options: &CommandOptions,
-    ) -> Result<(), ControlError> {
-        self.run_command(AdminCommand::Volume { name: "disk".into(), command }, None, options)
-    }
-
     /// Replaces the volume `disk` with one in a new pool, and returns its identity.
     fn replace_volume(&mut self, pool: &str) -> TargetIdentity {
         let options = &CommandOptions::default();

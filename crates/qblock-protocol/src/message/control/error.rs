@@ -5,6 +5,9 @@ use shell_words::quote;
 
 use crate::{AccessRefusal, GroupEpoch, GroupId, Member, NodeId, VolumeId};
 
+/// Other commands, such as `mirror demote`, return the same errors and have no such option.
+const FORCE_HINT: &str = "You can add --force only to delete, revert, attach or detach";
+
 /// A refused request changed nothing. The controllers store this type, so a new variant must be
 /// the last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -69,13 +72,14 @@ pub enum ControlError {
     PoolNotFound { name: String },
     #[error(
         "volume {name:?} is open on {client_names:?}, or a client there can reconnect; disconnect \
-         its clients, run `qblock volume unlock {}` if they were killed, or add --force",
+         its clients, or run `qblock volume unlock {}` if they were killed. {FORCE_HINT}",
         quote(.name)
     )]
     VolumeOpen { name: String, client_names: Vec<String> },
     #[error(
         "volume {name:?} may be open on the gateways {gateway_names:?}, which do not reply; start or \
-         reconnect them, run `qblock gateway remove` for one that is gone, or add --force"
+         reconnect them, or run `qblock gateway remove` for one that is gone. You can add --force only to delete, revert, \
+         rename, attach or detach"
     )]
     GatewaysSilent { name: String, gateway_names: Vec<String> },
     #[error(
@@ -96,13 +100,13 @@ pub enum ControlError {
     AccessRefused(#[from] AccessRefusal),
     #[error(
         "volume {name:?} is attached to {gateway_names:?}; stop its guest and run `qblock volume \
-         detach {}`, or add --force",
+         detach {}`. {FORCE_HINT}",
         quote(.name)
     )]
     VolumeAttached { name: String, gateway_names: Vec<String> },
     #[error(
         "volume {name:?} can be open in a guest from before an upgrade or a restore; stop that guest \
-         and run `qblock volume unlock {}`, or add --force",
+         and run `qblock volume unlock {}`. {FORCE_HINT}",
         quote(.name)
     )]
     ClientsUnknown { name: String },

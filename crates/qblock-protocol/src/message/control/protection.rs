@@ -91,6 +91,22 @@ pub enum ProtectionCommand {
         is_forced: bool,
     },
     MarkOrphaned,
+    /// Frees the name of a replica's snapshot.
+    RenameSnapshot {
+        layer_id: LayerId,
+        new_name: String,
+        /// Keeps its identity, which would otherwise depend on the name.
+        origin: SnapshotOrigin,
+    },
+    /// Seals a replica's head as `snapshot`, which has the content of the one at `base_layer_id`. Unlike a
+    /// receive, this does not affect the head's readers.
+    AddUnchangedSnapshot {
+        base_layer_id: LayerId,
+        snapshot: ReceivedSnapshot,
+        /// The command is refused unless the volume still has this count (R21).
+        loss_change_count: u32,
+        replica: Replica,
+    },
 }
 
 impl ProtectionCommand {

@@ -102,6 +102,72 @@ fn follows_clones_snapshots_revert_rename_and_reused_names() {
 }
 
 #[test]
+fn renames_kept_snapshots_whose_names_source_reuses() {
+    let [first, second] = &start_sites();
+    first.run("volume create golden --size 1MiB");
+    let publish_image = || {
+        write_data(first, "golden", 0, BLOCK);
+        first.run("snapshot create golden@current");
+        first.run("volume clone golden@current disk --pool show");
+        run_cycle(first, second);
+        export_image(first, "golden@current")
+    };
+    let earlier_image = publish_image();
+    first.run("volume delete disk --yes");
+    first.run("snapshot delete golden@current --yes");
+    publish_image();
+    second.run("snapshot create disk@nightly");
+    write_data(first, "disk", 0, BLOCK);
+    first.run("snapshot create disk@nightly");
+    run_cycle(first, second);
+
+    for name in ["golden@current", "disk", "disk@nightly"] {
+        assert_same_image((first, name), (second, name));
+    }
+    assert!(export_image(second, "golden@current.old-0") == earlier_image);
+    let own_name = format!("disk@{}", list_user_snapshots(second, "disk")[0]);
+    assert!(own_name.starts_with("disk@nightly.old-"), "own_name={own_name}");
+    assert_same_image((first, "golden@current"), (second, &own_name));
+
+    first.run("volume delete disk --yes");
+    first.run("volume delete golden --yes");
+    run_cycle(first, second);
+    let volumes = second.run_json("mirror status")["volumes"].take();
+    assert!(volumes.as_array().unwrap().iter().all(|it| it["role"] == "orphaned"), "{volumes}");
+}
+
+#[test]
+fn keeps_readers_of_unchanged_replica_and_of_its_expired_snapshot() {
+    let [first, second] = &start_sites();
+    first.run("volume create disk --size 1MiB --pool show");
+    write_data(first, "disk", 0, MIB);
+    run_cycle(first, second);
+    let (image, name) = (export_image(first, "disk"), &list_snapshot_names(second, "disk")[0]);
+    let snapshot = second.open_volume(0, &format!("disk@{name}"));
+    let head = second.open_volume(0, "disk");
+    let count_claims = || second.run_json("volume info disk")["claims"].as_array().unwrap().len();
+    wait_until(count_claims, |&claim_count| claim_count == 2);
+
+    first.run("snapshot create disk@unchanged");
+    assert_eq!([run_cycle(first, second), run_cycle(first, second)], [0, 0]);
+    assert!(list_snapshot_names(second, "disk").contains(name));
+    head.assert_content(0, &image);
+    assert_same_image((first, "disk@unchanged"), (second, "disk@unchanged"));
+
+    write_data(first, "disk", 0, BLOCK);
+    assert_eq!(run_cycle(first, second), BLOCK);
+    wait_until(|| head.read(0, 512).is_err(), |&has_failed| has_failed);
+    snapshot.assert_content(0, &image);
+    snapshot.disconnect();
+    let has_snapshot = || {
+        run_cycle(first, second);
+        list_snapshot_names(second, "disk").contains(name)
+    };
+    wait_until(has_snapshot, |&is_listed| !is_listed);
+    assert_same_image((first, "disk"), (second, "disk"));
+}
+
+#[test]
 fn promotes_last_complete_snapshot_and_fails_back_incrementally() {
     let [first, second] = &start_sites();
     first.run("volume create disk --size 32MiB --pool show");

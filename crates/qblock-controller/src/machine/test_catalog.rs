@@ -1,0 +1,49 @@
+//! A state machine whose fences and deletions complete at once.
+
+use qblock_protocol::message::control::{
+    AdminCommand, Administer, CommandOptions, ControlError, VolumeCommand,
+};
+use qblock_protocol::{AttachEpoch, Revision};
+
+use super::{AdminRequest, Output, StateMachine, Survey};
+
+#[derive(Default)]
+pub struct Catalog {
+    pub machine: StateMachine,
+    last_request_id: u64,
+}
+
+impl Catalog {
+    pub fn run_command(
+        &mut self,
+        command: AdminCommand,
+        pool: Option<&str>,
+        options: &CommandOptions,
+    ) -> Result<(), ControlError> {
+        let mut stored_fence = None;
+        loop {
+            self.last_request_id += 1;
+            let (request_id, command, pool) =
+                (self.last_request_id, command.clone(), pool.map(Into::into));
+            let request = Administer { request_id, command, pool, stored_fence };
+            let (options, survey) = (options.clone().into(), Survey::default());
+            let output = self.machine.apply_admin_request(AdminRequest {
+                request,
+                options,
+                unix_seconds: 0,
+                survey,
+            })?;
+            self.machine.complete_deletions(Revision::MAX);
+            let Output::FenceRequired(volume_id) = output else { return Ok(()) };
+            stored_fence = Some((volume_id, AttachEpoch::MAX));
+        }
+    }
+
+    pub fn change_volume(
+        &mut self,
+        command: VolumeCommand,
+        options: &CommandOptions,
+    ) -> Result<(), ControlError> {
+        self.run_command(AdminCommand::Volume { name: "disk".into(), command }, None, options)
+    }
+}
