@@ -21,6 +21,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const TRUNCATION_INTERVAL: Duration = Duration::from_millis(10);
 /// Limits the preallocation of a large table to 50 MiB/s.
 const PREALLOCATION_INTERVAL: Duration = Duration::from_millis(20);
+/// The zeros of a growth step end once new blocks have meanwhile taken this fraction of a step.
+const FAST_FILL_DIVISOR: u32 = 8;
 const MIN_TRUNCATION_STEP_SLOTS: u32 = 64;
 const MAX_CONCURRENT_MOVES: usize = 8;
 
@@ -152,11 +154,17 @@ impl Engine {
     async fn extend_data_file(&self, old_bytes: u64, new_bytes: u64) -> io::Result<()> {
         self.files.data.allocate(old_bytes, new_bytes - old_bytes).await?;
         // The first write to an extent makes its sync update filesystem metadata too. Writing zeros
-        // takes that cost off the write path, unless a reservation is already waiting. A store that
-        // has no slots yet may stay idle.
+        // takes that cost off the write path, unless a reservation is already waiting. During an
+        // import they would halve the disk's throughput. A store that has no slots yet may stay idle.
         let mut unwritten = old_bytes..new_bytes;
         let is_in_use = self.state().slots.allocator.capacity() > 0;
-        while is_in_use && !unwritten.is_empty() && self.state().space.awaited_slots == 0 {
+        let count_used_slots = || self.state().slots.allocator.used_count();
+        let max_used_slots = count_used_slots() + self.config.growth_step_slots / FAST_FILL_DIVISOR;
+        while is_in_use
+            && !unwritten.is_empty()
+            && self.state().space.awaited_slots == 0
+            && count_used_slots() <= max_used_slots
+        {
             self.files.write_zeros(&mut unwritten).await?;
         }
         self.state.borrow_mut().counters.prewritten_bytes += unwritten.start - old_bytes;

@@ -14,6 +14,7 @@ mod migration;
 mod model;
 mod open;
 mod pool_slots;
+mod prewriting;
 mod read_errors;
 mod refused_growth;
 mod restore;
