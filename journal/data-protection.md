@@ -36,6 +36,7 @@ Each find was shown on real processes.
 | A reused snapshot name kept its earlier content at the second site, in a successful cycle. If it was a golden image, the new clones were never copied, because an orphaned clone kept the earlier snapshot | The replica's snapshot is renamed, like a replica whose name is reused | Failing the cycle: replacing an image would stop the mirror until someone deletes the orphans |
 | Every cycle failed the readers of a replica | A snapshot without changes only seals the replica's empty head | Skipping it: the lag is the age of the last snapshot |
 | The mirror deleted snapshots that were being read, although the guide recommends reading them | An open snapshot stays, as with a schedule | |
+| A snapshot of the demoted volume after a planned switch counted as a divergence, and stopped the reverse mirror | Any common snapshot since the demotion proves that the head was copied | |
 | The replica of a deleted parent outside the pool stayed `following` | Each replica of the link can become an orphan | |
 
 A snapshot that a site created is never deleted by a mirror into that site, so one that is deleted after a switch returns with the switch back. That errs toward keeping data, and stays.
@@ -60,7 +61,16 @@ of a sector; a multi-attach replica; a flattened replica; a killed `send`, which
 | 30 MiB | 31,458,229 | 0.14 to 0.19 | 0.18 |
 | 300 MiB | 314,579,417 | 0.37 to 0.49 | 0.65 |
 
-The listing scans the volume's index on all nodes at once. That time grows with the stored data, not with the change, and was not measured for a volume that is full.
+The listing scans the volume's index on all nodes at once. That time grows with the stored data, not with the change. The next table has ten sends each of a change of 3 MiB, on three
+nodes at a load of 85 to 100. To save memory, the volume had 512 MiB of data, and its other records were tombstones in further snapshots.
+
+| Records, and the data that they stand for | `send`, s | CPU time of all nodes for one `send`, including their idle work, s |
+| --- | --- | --- |
+| 8,192; 0.5 GiB | 0.10 to 0.16 | 0.016 |
+| 81,920; 5 GiB | 0.24 to 0.47 | 0.067 |
+| 245,760; 15 GiB | 0.21 to 0.52 | 0.226 |
+
+That is linear, and extrapolates to 15 s of CPU time for a full 1 TiB, spread over the nodes. An index by layer would avoid it, but every write would have to maintain that index.
 
 `clones`: 200 clones of a 256 MiB image copied and stored 256 MiB, in 4.2 s. A cycle without changes took 5.2 s. A change of 3 MiB copied 3 MiB, in 7.5 s.
 

@@ -73,6 +73,15 @@ impl<'a> Pair<'a> {
         let Some(target) = self.target else { return false };
         match target.replica.map(|replica| replica.role) {
             Some(ReplicaRole::Resyncing) => false,
+            // All snapshots of the head since the demotion have its final content.
+            Some(ReplicaRole::Demoted { head_layer_id })
+                if self.copies.values().any(|copy| {
+                    copy.layer_id >= head_layer_id
+                        && target.is_in_chain(copy.layer_id, target.head_layer_id)
+                }) =>
+            {
+                false
+            }
             Some(ReplicaRole::Demoted { .. }) | None => {
                 find_snapshot_below_head(target).is_none_or(|snapshot| !self.is_copy(snapshot))
             }

@@ -215,6 +215,7 @@ fn promotes_last_complete_snapshot_and_fails_back_incrementally() {
     first.run("mirror promote disk");
     assert_same_image((first, "disk"), (second, "disk"));
     write_data(first, "disk", MIB, BLOCK);
+    second.run("snapshot create disk@after-switch");
     assert_eq!(run_cycle(second, first), 0);
     // The divergent snapshot is new to the second site.
     assert_eq!(run_cycle(first, second), 3 * MIB + BLOCK);
