@@ -128,7 +128,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [one-volume-on-several-cores](one-volume-on-several-cores.md): Further threads for the copies and ciphers of one reading volume.
 - [transport-costs](transport-costs.md): Faster page checksums, when the network thread pays, and why fewer copies and allocations did not.
 - [where-the-cpu-time-goes](where-the-cpu-time-goes.md): The CPU time of a write by stage, and why the node stays one thread.
-- [paced-writes](paced-writes.md): Sending large writes in parts, without a clear gain.
+- [paced-writes](paced-writes.md): Sending large writes in parts, and why that first showed no gain.
 - [third-vote](third-vote.md): How long a write waits for its third vote, and the round that replaces it.
 - [two-vote-latency](two-vote-latency.md): Why a write with two votes needs two syncs in series, and what each costs.
 - [node-footprint](node-footprint.md): CPU time and memory of a lightly loaded node.

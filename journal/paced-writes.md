@@ -3,7 +3,7 @@
 ## Problem
 
 In [the skeleton](../experiments/roofline), sending a large write 128 KiB at a time lowered the p99 of small writes from 6.7 to 3.8 ms at 297 MB/s.
-We built the same for the product. **Its effect on the p99 is a loss or within the noise, so it is not in the product.** `experiments/paced-writes.patch` (on 6f16bc6f) has the code and its tests.
+We built the same for the product. Its first two series showed a loss or no gain. It was merged after [a trace](write-trace.md) had found what hid the gain.
 
 ## Design
 

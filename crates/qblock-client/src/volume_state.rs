@@ -14,7 +14,7 @@ use crate::context::ClientContext;
 use crate::pending_set::PendingSet;
 use crate::read::ReadAhead;
 use crate::shared_call::SharedCall;
-use crate::write::{WriteQueue, WriteRequest};
+use crate::write::{SizeHistory, WriteQueue, WriteRequest};
 
 pub(crate) struct VolumeState {
     pub context: Rc<ClientContext>,
@@ -31,6 +31,7 @@ pub(crate) struct VolumeState {
     pub admission: VolumeAdmission,
     pub read_ahead: Rc<RefCell<ReadAhead>>,
     pub queue: RefCell<WriteQueue<WriteRequest>>,
+    pub size_history: SizeHistory,
     /// Writes and discards that have no result yet.
     pub pending_requests: PendingSet,
     /// Acknowledged writes that the third member has yet to answer.
@@ -54,6 +55,7 @@ impl VolumeState {
             admission: VolumeAdmission::default(),
             read_ahead: Rc::default(),
             queue: RefCell::new(WriteQueue::new()),
+            size_history: SizeHistory::default(),
             pending_requests: PendingSet::default(),
             pending_replicas: PendingSet::default(),
             unresolved_writes: RefCell::default(),

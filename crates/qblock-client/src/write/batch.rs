@@ -16,6 +16,7 @@ use tokio::task::spawn_local;
 use super::discard_parts::DiscardParts;
 use super::edit::{BlockEdit, collect_edits};
 use super::flow::split_stripes;
+use super::pacing::{BlockLocks, split_into_parts};
 use super::plan::BlockWrite;
 use super::queue::Batch;
 use super::retry_loop::PlannedWrite;
@@ -30,6 +31,7 @@ pub(crate) struct WriteRequest {
     range: Range<u64>,
     /// `None` for zeros.
     data: Option<Bytes>,
+    is_paced: bool,
     /// Set while the request waits for its blocks, or runs in a batch that has waited.
     result_sender: Option<oneshot::Sender<Result<(), VolumeError>>>,
 }
@@ -51,7 +53,8 @@ impl VolumeState {
         range: Range<u64>,
         data: Option<Bytes>,
     ) -> Result<(), VolumeError> {
-        let request = WriteRequest { stamp, range, data, result_sender: None };
+        let is_paced = data.is_some() && self.select_pacing(&range);
+        let request = WriteRequest { stamp, range, data, is_paced, result_sender: None };
         let write = Box::pin(Rc::clone(self).run_request(cost, request));
         self.context.write_runner.run_to_completion(write).await
     }
@@ -83,8 +86,10 @@ impl VolumeState {
     ) -> Result<(), VolumeError> {
         let block_indexes = get_touched_indexes(&request.range, BLOCK_BYTES);
         let result = if self.queue.borrow_mut().try_lock_blocks(block_indexes.clone()) {
-            let result = self.apply_requests(slice::from_ref(&request), false).await;
-            self.release_blocks(block_indexes);
+            let locks = BlockLocks::new(block_indexes);
+            let paced_locks = request.is_paced.then_some(&locks);
+            let result = self.apply_requests(slice::from_ref(&request), false, paced_locks).await;
+            locks.release_remaining_blocks(self);
             self.finish_attempt(result).await
         } else {
             let (result_sender, result_receiver) = oneshot::channel();
@@ -107,16 +112,21 @@ impl VolumeState {
         let block_indexes = Vec::from_iter(ranges.iter().map(get_index));
         let lock = self.queue.borrow_mut().lock_block_set(block_indexes.clone());
         lock.await.expect("the queue grants each lock");
-        let create_request =
-            |range| WriteRequest { stamp: stamp.clone(), range, data: None, result_sender: None };
+        let create_request = |range| WriteRequest {
+            stamp: stamp.clone(),
+            range,
+            data: None,
+            is_paced: false,
+            result_sender: None,
+        };
         let requests = Vec::from_iter(ranges.into_iter().map(create_request));
-        let result = self.apply_requests(&requests, false).await;
+        let result = self.apply_requests(&requests, false, None).await;
         block_indexes.into_iter().for_each(|index| self.release_blocks(index..index + 1));
         let is_changed = result.as_ref().is_ok_and(|write| !write.rounds.is_empty());
         self.finish_attempt(result).await.map(|()| is_changed)
     }
 
-    fn release_blocks(self: &Rc<Self>, block_indexes: Range<u32>) {
+    pub(super) fn release_blocks(self: &Rc<Self>, block_indexes: Range<u32>) {
         for batch in self.queue.borrow_mut().release_blocks(block_indexes) {
             spawn_local(Rc::clone(self).run_batch(batch));
         }
@@ -127,7 +137,10 @@ impl VolumeState {
         if batch.requests.iter().any(|request| self.is_range_unavailable(&request.range)) {
             return self.run_separately(batch, false).await;
         }
-        let result = self.apply_requests(&batch.requests, false).await;
+        let locks = BlockLocks::new(batch.block_indexes.clone());
+        let paced_locks =
+            matches!(&batch.requests[..], [request] if request.is_paced).then_some(&locks);
+        let result = self.apply_requests(&batch.requests, false, paced_locks).await;
         // Some of the merged requests may fit by themselves, be of another handle, or touch no
         // doubtful block.
         let needs_separate_attempts = batch.requests.len() > 1
@@ -140,7 +153,7 @@ impl VolumeState {
             return self.run_separately(batch, true).await;
         }
         self.context.counters.borrow_mut().merged_request_count += batch.requests.len() as u64 - 1;
-        self.release_blocks(batch.block_indexes);
+        locks.release_remaining_blocks(&self);
         let result = self.finish_attempt(result).await;
         batch.requests.into_iter().for_each(|request| request.send_result(result.clone()));
     }
@@ -148,11 +161,13 @@ impl VolumeState {
     /// Gives each request its own result, within its own timeout.
     async fn run_separately(self: &Rc<Self>, batch: Batch<WriteRequest>, has_waited: bool) {
         for request in batch.requests {
-            let result =
-                match self.wait_for_quorums(&request.range, request.stamp.arrival_time).await {
-                    Ok(()) => self.apply_requests(slice::from_ref(&request), has_waited).await,
-                    Err(error) => Err(error.into()),
-                };
+            let result = match self
+                .wait_for_quorums(&request.range, request.stamp.arrival_time)
+                .await
+            {
+                Ok(()) => self.apply_requests(slice::from_ref(&request), has_waited, None).await,
+                Err(error) => Err(error.into()),
+            };
             request.send_result(self.finish_attempt(result).await);
         }
         self.release_blocks(batch.block_indexes);
@@ -171,6 +186,7 @@ impl VolumeState {
         self: &Rc<Self>,
         requests: &[WriteRequest],
         has_waited: bool,
+        paced_locks: Option<&BlockLocks>,
     ) -> Result<CommittedWrite, VolumeError> {
         if !self.unresolved_writes.borrow().is_empty() {
             for request in requests {
@@ -184,7 +200,7 @@ impl VolumeState {
         let space_timeout =
             if has_waited { Duration::ZERO } else { self.context.config.space_timeout };
         let parts = RefCell::default();
-        let write = self.apply_edits(&stamps, &edits, space_timeout, &parts).await?;
+        let write = self.apply_edits(&stamps, &edits, space_timeout, &parts, paced_locks).await?;
         let block_indexes = parts.borrow_mut().take_deferred_indexes();
         if block_indexes.is_empty() {
             return Ok(write);
@@ -210,7 +226,7 @@ impl VolumeState {
             let part = &edits[start..][..(edits.len() - start).min(parts.borrow().get_max_count())];
             write = loop {
                 let space_timeout = self.context.config.space_timeout;
-                match self.apply_edits(stamps, part, space_timeout, parts).await {
+                match self.apply_edits(stamps, part, space_timeout, parts, None).await {
                     Err(VolumeError::OutOfSpace { .. }) => {}
                     result => break result?,
                 }
@@ -229,6 +245,7 @@ impl VolumeState {
         edits: &[BlockEdit],
         space_timeout: Duration,
         parts: &RefCell<DiscardParts>,
+        paced_locks: Option<&BlockLocks>,
     ) -> Result<CommittedWrite, VolumeError> {
         let plan_write = async |needs_all_bases| {
             let (attachment, drain_guard) = self.acquire_attachment(stamps).await?;
@@ -245,10 +262,13 @@ impl VolumeState {
                 self.check_pool_quota(&stripes).await?;
             }
             self.limit_discard(parts, &mut stripes, needs_all_bases).await;
+            if paced_locks.is_some() {
+                split_into_parts(&mut stripes);
+            }
             split_stripes(&self.context.cluster, &mut stripes);
             Ok(PlannedWrite { attachment, drain_guard: Some(drain_guard), stripes })
         };
         let must_complete = || !stamps.iter().all(|stamp| stamp.is_abandoned());
-        self.run_write(space_timeout, must_complete, plan_write).await
+        self.run_write(space_timeout, must_complete, paced_locks, plan_write).await
     }
 }

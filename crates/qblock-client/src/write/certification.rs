@@ -55,6 +55,11 @@ impl Round {
         unanimous_mask | self.certification.stored_mask
     }
 
+    /// Returns whether the round has stopped waiting for a third vote, and has no certificate yet.
+    pub fn is_storing_positions(&self) -> bool {
+        matches!(self.certification.status, Status::Storing(..))
+    }
+
     fn get_uncertified_mask(&self) -> BlockMask {
         self.get_quorum_mask() & !self.get_completed_mask()
     }

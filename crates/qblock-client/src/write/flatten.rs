@@ -52,7 +52,7 @@ impl VolumeState {
             Ok(PlannedWrite { attachment, drain_guard: None, stripes })
         };
         self.finish_write(
-            self.run_write(self.context.config.space_timeout, || false, plan_write).await?,
+            self.run_write(self.context.config.space_timeout, || false, None, plan_write).await?,
         )
         .await;
         // A read without witnesses can have given up an earlier attempt's copy, under a ballot that a

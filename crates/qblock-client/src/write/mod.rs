@@ -1,6 +1,6 @@
 //! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), the retry loop
 //! (`retry_loop`, `space_wait`, `outage`), reserving space (`credits`, `node_space`, `reserve`) and committing
-//! (`flow`, `round`, `voter_call`, `certification`, `commit`, `third_member`).
+//! (`flow`, `pacing`, `round`, `voter_call`, `certification`, `commit`, `third_member`).
 
 mod batch;
 mod certification;
@@ -15,6 +15,7 @@ mod flow;
 mod indeterminate;
 mod node_space;
 mod outage;
+mod pacing;
 mod plan;
 mod pool_quota;
 mod queue;
@@ -32,5 +33,6 @@ mod voter_call;
 
 pub(crate) use batch::WriteRequest;
 pub(crate) use node_space::NodeSpaces;
+pub(crate) use pacing::SizeHistory;
 pub(crate) use queue::WriteQueue;
 pub(crate) use version_cache::VersionCache;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
@@ -26,6 +27,8 @@ pub(crate) struct WriteQueue<T> {
     /// Requests for blocks that are not consecutive. They are never merged.
     waiting_locks: FxHashMap<u64, (Vec<u32>, oneshot::Sender<()>)>,
     last_request_id: u64,
+    /// The paced writes that hold unsent blocks.
+    wakers: Vec<Waker>,
 }
 
 #[derive(Default)]
@@ -36,12 +39,23 @@ struct BlockQueue {
 
 impl<T> WriteQueue<T> {
     pub fn new() -> Self {
-        let (blocks, waiting_requests, waiting_locks) = Default::default();
-        Self { blocks, waiting_requests, waiting_locks, last_request_id: 0 }
+        let (blocks, waiting_requests, waiting_locks, wakers) = Default::default();
+        Self { blocks, waiting_requests, waiting_locks, last_request_id: 0, wakers }
     }
 
     pub fn is_locked(&self, block_index: u32) -> bool {
         self.blocks.get(&block_index).is_some_and(|block| block.is_locked)
+    }
+
+    pub fn is_awaited(&self, block_index: u32) -> bool {
+        self.get_first_id(block_index).is_some()
+    }
+
+    /// Has `waker` woken when the next request is queued, unless all locks are released before that.
+    pub fn set_waker(&mut self, waker: &Waker) {
+        if !self.wakers.iter().any(|other| other.will_wake(waker)) {
+            self.wakers.push(waker.clone());
+        }
     }
 
     /// Locks the blocks, unless one is locked or awaited. `block_indexes` must not be empty.
@@ -71,6 +85,7 @@ impl<T> WriteQueue<T> {
 
     fn join_queues(&mut self, block_indexes: impl Iterator<Item = u32>) -> u64 {
         self.last_request_id += 1;
+        self.wakers.drain(..).for_each(Waker::wake);
         for index in block_indexes {
             self.blocks.entry(index).or_default().request_ids.push_back(self.last_request_id);
         }
@@ -112,6 +127,9 @@ impl<T> WriteQueue<T> {
             if block.request_ids.is_empty() {
                 self.blocks.remove(&index);
             }
+        }
+        if self.blocks.is_empty() {
+            self.wakers.clear();
         }
         block_indexes.filter_map(|index| self.collect_batch(index)).collect()
     }

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use qblock_protocol::message::block::{PollDiscardQueue, Shortage};
@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, RwLockReadGuard};
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
+use super::pacing::{BlockLocks, Pacer};
 use super::plan::StripeWrite;
 use super::reserve::{
     count_new_blocks, count_row_demand, count_slot_demand, wait_for_space_checks,
@@ -48,7 +49,10 @@ struct Write<'a> {
     space_timeout: Duration,
     /// `None` while the write holds no reservation.
     attachment: Option<(Rc<Attachment>, Option<RwLockReadGuard<'a, ()>>, AttemptGuard<'a>)>,
+    /// Once the write is admitted, `pacer` has the rounds that are not sent yet.
     rounds: SmallVec<[Round; 1]>,
+    paced_locks: Option<&'a BlockLocks>,
+    pacer: Option<Box<Pacer<'a>>>,
     /// Whether every block has had its space, after which every error is indeterminate (R2).
     is_admitted: bool,
     /// Boxed, because most writes never fail.
@@ -106,16 +110,26 @@ impl From<VolumeError> for Failure {
 impl VolumeState {
     /// Writes what `plan_write` returns. Its argument asks it to recognize every overwrite as one,
     /// which can take a read. After the first accept, the only error is an indeterminate one (R2).
-    /// While `must_complete` holds, a lack of space does not cause it.
+    /// While `must_complete` holds, a lack of space does not cause it. With `paced_locks` it sends
+    /// consecutive parts, and unlocks the blocks of each when that has ended.
     pub(super) async fn run_write<'a>(
         self: &'a Rc<Self>,
         space_timeout: Duration,
         must_complete: impl Fn() -> bool,
+        paced_locks: Option<&'a BlockLocks>,
         plan_write: impl AsyncFn(bool) -> Result<PlannedWrite<'a>, VolumeError>,
     ) -> Result<CommittedWrite, VolumeError> {
-        let (attachment, rounds, retries) = Default::default();
-        let mut write =
-            Write { volume: self, space_timeout, attachment, rounds, is_admitted: false, retries };
+        let (attachment, rounds, pacer, retries) = Default::default();
+        let mut write = Write {
+            volume: self,
+            space_timeout,
+            attachment,
+            rounds,
+            paced_locks,
+            pacer,
+            is_admitted: false,
+            retries,
+        };
         loop {
             let Err(failure) = write.advance(&plan_write).await else {
                 write.rounds.iter().for_each(Round::report_availability);
@@ -191,7 +205,13 @@ impl<'a> Write<'a> {
 
     fn start_accepts(&mut self) {
         (self.is_admitted, self.retries) = (true, None);
-        self.rounds.iter_mut().for_each(|round| round.start_phase(None));
+        match self.paced_locks.filter(|_| self.rounds.len() > 1) {
+            Some(locks) => {
+                let rounds = self.rounds.drain(..).collect();
+                self.pacer = Some(Box::new(Pacer::new(self.volume, locks, rounds)));
+            }
+            None => self.rounds.iter_mut().for_each(|round| round.start_phase(None)),
+        }
     }
 
     /// Admits the write once a majority has staged or persisted each block, and no third member objects.
@@ -251,23 +271,12 @@ impl<'a> Write<'a> {
 
     /// Waits until every round is complete, or one has a health that is worse than `tolerated`.
     async fn collect_votes(&mut self, tolerated: Health) -> Result<(), Health> {
-        let cluster = &self.volume.context.cluster;
+        let volume = self.volume;
+        let cluster = &volume.context.cluster;
         let mut state_change = pin!(cluster.wait_for_state_change());
         let mut timer = pin!(None::<Sleep>);
         poll_fn(|task_context| {
-            let (mut worst_health, mut wake_time) = (None, None);
-            for round in &mut self.rounds {
-                round.poll_calls(task_context);
-                if self.is_admitted {
-                    let deadline = round.poll_certificate(task_context);
-                    wake_time = wake_time.into_iter().chain(deadline).min();
-                }
-                if !round.is_complete() {
-                    worst_health = worst_health.max(Some(round.get_health()));
-                } else if self.is_admitted {
-                    round.record_commits();
-                }
-            }
+            let (worst_health, wake_time) = self.poll_rounds(task_context);
             match worst_health {
                 None => return Poll::Ready(Ok(())),
                 Some(health) if health > tolerated => return Poll::Ready(Err(health)),
@@ -285,6 +294,38 @@ impl<'a> Write<'a> {
             Poll::Pending
         })
         .await
+    }
+
+    /// Returns the worst health among the incomplete rounds, and the time at which to call it again.
+    fn poll_rounds(&mut self, task_context: &mut Context) -> (Option<Health>, Option<Instant>) {
+        let (mut worst_health, mut wake_time, mut start) = (None, None, 0);
+        loop {
+            for round in &mut self.rounds[start..] {
+                round.poll_calls(task_context);
+                if self.is_admitted {
+                    let deadline = round.poll_certificate(task_context);
+                    wake_time = wake_time.into_iter().chain(deadline).min();
+                }
+                if !round.is_complete() {
+                    worst_health = worst_health.max(Some(round.get_health()));
+                } else if self.is_admitted {
+                    round.record_commits();
+                }
+            }
+            let Some(pacer) = &mut self.pacer else { return (worst_health, wake_time) };
+            pacer.end_finished_rounds(&mut self.rounds);
+            start = self.rounds.len();
+            // No reservation ages in the pacer while a round is repeated.
+            let is_urgent = worst_health > Some(Health::Stalled);
+            if !pacer.start_due_round(&mut self.rounds, is_urgent, task_context.waker()) {
+                let due_time = pacer.get_due_time();
+                let pacer_health = due_time.map(|_| Health::Waiting);
+                return (
+                    worst_health.max(pacer_health),
+                    wake_time.into_iter().chain(due_time).min(),
+                );
+            }
+        }
     }
 
     /// A restarted node has lost its reservations. An error would leave the admitted write half applied,

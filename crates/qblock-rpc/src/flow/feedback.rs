@@ -1,5 +1,8 @@
 //! The 9 bytes that follow the reply to a request with a `Demand`: the window in bytes and the
 //! service time in microseconds as little-endian `u32`, and `is_degraded` as 0 or 1.
+//!
+//! The lowest bit of the service time is `is_shared`. Earlier builds set it at random, which only
+//! affects when a caller sends its requests.
 
 use std::time::Duration;
 
@@ -18,12 +21,17 @@ pub(crate) struct Feedback {
     pub service_time: Duration,
     /// Whether the node is saturated at a small part of its earlier speed.
     pub is_degraded: bool,
+    /// Whether another volume has recently sent the node a small request.
+    pub is_shared: bool,
 }
 
 impl Feedback {
     pub fn to_trailer(self) -> impl Serialize {
-        let numbers = [self.window_bytes as u128, self.service_time.as_micros()]
-            .map(|value| u32::try_from(value).unwrap_or(u32::MAX).to_le_bytes());
+        let [window_bytes, microseconds] =
+            [self.window_bytes as u128, self.service_time.as_micros()]
+                .map(|value| u32::try_from(value).unwrap_or(u32::MAX));
+        let numbers =
+            [window_bytes, microseconds & !1 | u32::from(self.is_shared)].map(u32::to_le_bytes);
         (numbers, self.is_degraded)
     }
 
@@ -33,9 +41,10 @@ impl Feedback {
         let start_index = segment.len().checked_sub(FEEDBACK_BYTES)?;
         let mut fields = &segment[start_index..];
         let window_bytes = fields.get_u32_le() as usize;
-        let service_time = Duration::from_micros(fields.get_u32_le().into());
+        let microseconds = fields.get_u32_le();
+        let service_time = Duration::from_micros((microseconds & !1).into());
         let is_degraded = fields.get_u8() != 0;
         segment.truncate(start_index);
-        Some(Self { window_bytes, service_time, is_degraded })
+        Some(Self { window_bytes, service_time, is_degraded, is_shared: microseconds & 1 != 0 })
     }
 }

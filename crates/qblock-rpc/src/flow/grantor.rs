@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::Feedback;
 use super::heavy_volume::{HeavyVolumeLimiter, LIGHT_TARGET_DELAY};
+use super::sharing::SharingMonitor;
 use super::speed::SpeedMonitor;
 use super::window::{AdaptiveWindow, INITIAL_WINDOW_BYTES, MIN_ADJUSTMENT_INTERVAL};
 
@@ -48,6 +49,7 @@ pub struct WindowGrantor {
     interval_start_time: Option<Instant>,
     last_delay: Duration,
     speed: SpeedMonitor,
+    sharing: SharingMonitor,
 }
 
 /// The time that a small request takes on an idle node.
@@ -97,6 +99,7 @@ impl Default for WindowGrantor {
             interval_start_time: None,
             last_delay: Duration::ZERO,
             speed: SpeedMonitor::default(),
+            sharing: SharingMonitor::default(),
         }
     }
 }
@@ -160,7 +163,8 @@ impl WindowGrantor {
             self.window.bytes() < INITIAL_WINDOW_BYTES || self.last_delay > TARGET_DELAY / 4;
         self.speed.record_reply(kind, cost, is_saturated, now);
         let (window_bytes, is_degraded) = (self.get_window_bytes(), self.speed.is_degraded());
-        Feedback { window_bytes, service_time, is_degraded }
+        let is_shared = volume_id.is_some_and(|id| self.sharing.record_reply(id, cost, now));
+        Feedback { window_bytes, service_time, is_degraded, is_shared }
     }
 
     fn end_interval(&mut self, now: Instant) {

@@ -10,6 +10,7 @@ mod grantor;
 mod heavy_volume;
 mod path;
 mod scheduler;
+mod sharing;
 mod speed;
 mod volume_queue;
 mod window;

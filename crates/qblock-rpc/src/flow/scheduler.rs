@@ -76,6 +76,8 @@ pub struct FlowStatus {
     pub latency: Duration,
     /// Whether the node reports that it is saturated at a small part of its earlier speed.
     pub is_degraded: bool,
+    /// Whether the latest reply reported small requests of another volume than its own.
+    pub is_shared: bool,
     /// The start of the period in which the node has owed a reply and sent none.
     pub silence_start_time: Option<Instant>,
     /// Time from which the caller should ask whether the node's disk works.
@@ -116,6 +118,7 @@ pub(crate) struct Scheduler<T> {
     pub max_window_bytes: usize,
     path: PathWindow,
     is_degraded: bool,
+    is_shared: bool,
     /// Volumes with a backlog send nothing before this time.
     pacing_time: Instant,
     is_timer_running: bool,
@@ -196,6 +199,7 @@ impl<T> Scheduler<T> {
             max_window_bytes: usize::MAX,
             path: PathWindow::new(now),
             is_degraded: false,
+            is_shared: false,
             pacing_time: now,
             is_timer_running: false,
             suspension_time: None,
@@ -231,6 +235,7 @@ impl<T> Scheduler<T> {
             lag_cost: self.lag_cost,
             latency: self.latency,
             is_degraded: self.is_degraded,
+            is_shared: self.is_shared,
             silence_start_time: self.get_silence_start(),
             probe_time: self.get_stall_start().map(|time| time + stall_duration / 2),
             stall_time: self.get_stall_start().map(|time| time + stall_duration),
@@ -304,7 +309,8 @@ impl<T> Scheduler<T> {
         if latency >= QUEUED_REPLY_LATENCY {
             self.last_progress_time = Some(now);
         }
-        if let Some(Feedback { window_bytes, service_time, is_degraded }) = feedback {
+        if let Some(Feedback { window_bytes, service_time, is_degraded, is_shared }) = feedback {
+            self.is_shared = is_shared;
             (self.granted_bytes, self.is_degraded) =
                 (self.path.extend_grant(window_bytes.max(1)), is_degraded);
             let sample = PathSample {

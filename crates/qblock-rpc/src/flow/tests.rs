@@ -67,7 +67,12 @@ impl Connection {
 
     /// Answers the oldest request in flight.
     fn answer_request(&mut self, window_bytes: usize) {
-        let feedback = Feedback { window_bytes, service_time: Duration::ZERO, is_degraded: false };
+        let feedback = Feedback {
+            window_bytes,
+            service_time: Duration::ZERO,
+            is_degraded: false,
+            is_shared: false,
+        };
         self.scheduler.handle_reply(self.sent_ids[self.answered_count], Some(feedback), self.now);
         self.answered_count += 1;
         self.perform_actions();

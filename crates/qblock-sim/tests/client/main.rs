@@ -18,6 +18,7 @@ mod model;
 mod names;
 mod open_volumes;
 mod outages;
+mod paced_writes;
 mod partial_writes;
 mod pauses;
 mod pending_limits;
