@@ -9,6 +9,7 @@ mod buffer;
 mod descriptors;
 mod directory;
 mod interface;
+mod interrupts;
 mod location;
 mod mapped_record;
 #[cfg(feature = "memory")]
@@ -26,6 +27,7 @@ pub use allocator::CachingAllocator;
 pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer, BufferPoolExtension, release_unused_memory};
 pub use directory::{Backend, create_private_directory, open_disk};
 pub use interface::{Disk, Durability, File, IoFuture, MAX_DURABLE_WRITES, is_medium_error};
+pub use interrupts::avoid_interrupt_cpus;
 pub use mapped_record::MappedRecord;
 #[cfg(feature = "memory")]
 pub use memory::{DiskSnapshot, MemoryDisk};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use qblock_client::ClusterDirectory;
-use qblock_disk::{Backend, open_disk, start_heap_prefaulting};
+use qblock_disk::{Backend, avoid_interrupt_cpus, open_disk, start_heap_prefaulting};
 use qblock_node::{Node, NodeConfig, ThreadedWitnessFile};
 use qblock_protocol::Role;
 use qblock_protocol::labels::DEFAULT_RACK;
@@ -74,6 +74,11 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     let _lock = DataDirectoryLock::acquire(&arguments.data, directory.certificate())?;
     let format_context = || format!("cannot open {:?}", arguments.data);
     let disk = open_disk(&arguments.data, arguments.disk_backend).with_context(format_context)?;
+    match avoid_interrupt_cpus(&arguments.data) {
+        Ok(cpus) if cpus.is_empty() => {}
+        Ok(cpus) => tracing::info!(?cpus, "avoiding the CPUs that take the disk's interrupts"),
+        Err(error) => tracing::info!(%error, "cannot change the CPU affinity"),
+    }
     // Opening the store reports any error, or repairs its cause.
     if qblock_store::has_earlier_format(&*disk).await.unwrap_or(false) {
         check_earlier_release_stopped(&directory).await?;
