@@ -11,9 +11,18 @@ use crate::format::{
 };
 use crate::{JournalError, LogSequence};
 
+/// Compaction appends the records again in each cycle of the log, so a snapshot replaces them once
+/// they exceed this multiple of its length, and at least the minimum.
+const RECORD_BYTES_PER_SNAPSHOT_BYTE: u64 = 4;
+const MIN_RECORD_LIMIT_BYTES: u64 = 1 << 20;
+
 impl State {
     pub fn append_journal(&mut self, record: Bytes) -> Result<LogSequence, JournalError> {
-        let limit_bytes = self.log.log_bytes() / 16;
+        let snapshot_bytes =
+            self.get_snapshot_location().map_or(0, |location| location.length_bytes);
+        let limit_bytes = (RECORD_BYTES_PER_SNAPSHOT_BYTE * u64::from(snapshot_bytes))
+            .max(MIN_RECORD_LIMIT_BYTES)
+            .min(self.log.log_bytes() / 16);
         if self.log.overlay.journal_bytes + record.len() as u64 > limit_bytes {
             return Err(JournalError::SnapshotRequired { limit_bytes });
         }

@@ -1,10 +1,14 @@
 //! The node's metadata journal.
 
+use std::iter::repeat_with;
+
 use bytes::Bytes;
-use qblock_store::JournalError;
+use qblock_disk::MemoryDisk;
+use qblock_store::{JournalError, StoreConfig};
 
 use crate::support::{
-    create_key, create_store, fill_store, restart_store, run_test, wait_until, write_content,
+    create_config, create_key, create_store, fill_store, open_store, restart_store, run_test,
+    wait_until, write_content,
 };
 
 #[test]
@@ -110,5 +114,26 @@ fn refuses_record_and_snapshot_above_their_limits() {
 
         assert!(matches!(append, Err(JournalError::SnapshotRequired { .. })), "{append:?}");
         assert!(matches!(replace, Err(JournalError::SnapshotTooLarge { .. })), "{replace:?}");
+    });
+}
+
+#[test]
+fn limits_records_of_long_log_by_length_of_snapshot() {
+    run_test(async {
+        let config = StoreConfig {
+            log_bytes: 64 << 20,
+            snapshot_area_bytes: 2 << 20,
+            ..create_config(2000)
+        };
+        let (store, _) = open_store(&MemoryDisk::new(1), config).await;
+
+        for (snapshot_bytes, expected_count) in [(100, 10), (500_000, 19), (2_000_000, 41)] {
+            store.replace_journal(vec![1; snapshot_bytes].into()).unwrap();
+            store.flush().await.unwrap();
+
+            let results = repeat_with(|| store.append_journal(vec![1; 100_000].into()));
+
+            assert_eq!(results.take_while(Result::is_ok).count(), expected_count);
+        }
     });
 }
