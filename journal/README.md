@@ -172,3 +172,4 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [review-of-final-test-changes](review-of-final-test-changes.md): The test changes between 9041da57 and 408f3343.
 - [review-of-load-independent-tests](review-of-load-independent-tests.md): The changes that made tests independent of load.
 - [review-of-0.3-test-changes](review-of-0.3-test-changes.md): The test changes and the upgrade of 0.3.0.
+- [review-of-adoption-and-pacing](review-of-adoption-and-pacing.md): Attempts to refute the changes since 8c19da7f, and their changed tests.

@@ -90,6 +90,20 @@ Only the last was built. Three details came from its tests or from reading:
 After a power loss of all, the buckets with writes in flight differ, each a 64th of a group. If one member had also been down for long, all three list most of its groups before their first vote.
 That delay was not measured on a large node. Promises and floors are not adopted: a promise matters only to a proposer that still runs, and its connection shows the lost position.
 
+### What no protocol can detect
+
+A, B and C vote on a write. C and the gateway then fall silent, and the machines of A and B start. Compare two executions:
+
+1. A and B lost power just before their syncs completed. The write was not acknowledged, and promise 3 requires them to answer a read.
+2. Their syncs completed, the write was acknowledged, and both were restored from images. Promise 2 forbids the old content.
+
+A and B have the same bytes in both. So does every other node that they reach, unless it has synced something after the votes. They must therefore act alike in both, and only the new content would be right in both.
+That leaves two designs: a second sync in series before each acknowledgement, or [the payload on further nodes](two-vote-latency.md#two-syncs-in-series-are-necessary). A background report is that second sync, and its period only bounds the window.
+
+On three hosts, a write with two votes exists only on A and B until C receives it. Nothing can detect their joint restore then, short of storing positions on the controllers for each such write.
+
+The argument does not cover a third member that answers. An independent model-run review found that the two remaining cases of that kind are avoidable, so they are [a known issue](review-of-adoption-and-pacing.md#the-adoption).
+
 ## Seed 340058282
 
 It was reported as "a removed and restored node lacks a record", possibly an error of the check. Its trace shows the old rule's ordinary failure:

@@ -11,7 +11,7 @@ use qblock_client::ClientConfig;
 use qblock_client::admin::{Health, NodeState};
 use qblock_protocol::message::block::{Accept, Commit, Prepare};
 use qblock_protocol::message::change::{ListDifferentEntries, VoteOnChanges};
-use qblock_protocol::message::control::{BeginChanges, Heartbeat, RegisterNode};
+use qblock_protocol::message::control::{BeginChanges, Heartbeat, RegisterNode, VolumeCommand};
 use qblock_protocol::message::position::{
     ConfirmStart, ForwardPositions, ReportPosition, StorePositions,
 };
@@ -750,7 +750,8 @@ async fn assert_restored_members_return_value(cluster: &Rc<Cluster>, members: &M
     wait_until_true(|| names.iter().all(|name| is_voting(cluster, name))).await;
     cluster.network().add_partition(&[READER], &[&members.third]);
     cluster.start_process(READER);
-    assert_eq!(read_block(cluster, READER, 0).await, members.value);
+    let value = read_block(cluster, READER, 0).await;
+    assert_eq!(value, members.value, "the restored members lack the write");
     assert_eq!(sum_counters(cluster, "detected_rollbacks"), 0);
 }
 
@@ -793,6 +794,41 @@ fn keeps_write_of_last_second_after_two_restores_and_kills_during_adoption() {
         wait_until_true(|| is_voting(&cluster, subject)).await;
         let get_version = |name| list_states(&cluster, name)[0].record.version;
         assert_eq!(get_version(subject), get_version(&members.third));
+    });
+}
+
+/// Also fences the dead writer, while the returned rule delays the adoption of its unmarked write.
+async fn restore_two_members_and_store_fence(cluster: &Rc<Cluster>) -> (Members, RuleId) {
+    let members = restore_two_members(cluster, false).await;
+    let rule_id = drop_all_requests::<ListDifferentEntries>(cluster);
+    start_processes_except(cluster, &[WRITER, READER]);
+    let command = VolumeCommand::Detach { gateway_name: None, is_forced: true };
+    cluster.administer_volume(VOLUME, command).await.unwrap();
+    (members, rule_id)
+}
+
+#[test]
+fn keeps_unmarked_write_of_last_second_after_two_restores_and_later_fence() {
+    Cluster::run(create_options(3), async |cluster| {
+        let (members, rule_id) = restore_two_members_and_store_fence(&cluster).await;
+
+        cluster.network().remove_rule(rule_id);
+
+        assert_restored_members_return_value(&cluster, &members).await;
+    });
+}
+
+/// An open bug: see `journal/review-of-adoption-and-pacing.md`.
+#[test]
+#[should_panic(expected = "the restored members lack the write")]
+fn keeps_unmarked_write_of_last_second_after_two_restores_later_fence_and_restarts() {
+    Cluster::run(create_options(3), async |cluster| {
+        let (members, rule_id) = restore_two_members_and_store_fence(&cluster).await;
+
+        [&members.subject, &members.holder].iter().for_each(|name| cluster.kill_process(name));
+        cluster.network().remove_rule(rule_id);
+
+        assert_restored_members_return_value(&cluster, &members).await;
     });
 }
 
