@@ -31,7 +31,9 @@ An `Idempotency-Key` would last for only 16,384 commands. A `PUT` compares the e
 | `xargs -P16 curl`, three runs | 58 to 66 | 28.9, 33.8, 32.7 s | 2.6 s | 16.3, 17.1, 8.6 s |
 | One request at a time, two runs | 34; 133 | 72 s; 128 s | 2.2 s | 16.9 s; 17.6 s |
 
-The last row misses the target of 60 s. Each request waits for a commit and then for the nodes' sync. It was not measured with a release build or on an idle machine.
+The last row misses the target of 60 s. It was not measured with a release build or on an idle machine. The first guess was the syncs, but at a load of 100 a request took a median of 25 to 29 ms on a disk and 21 to 22 ms on tmpfs.
+It waits for no timer. `strace` showed 2 to 7 ms for the latest state, 11 to 21 ms for the commit with its two syncs, 1 to 8 ms for the nodes, and 15 to 25 ms between two runs of `curl`.
+For each request the leader ran for 12 ms and waited 12 to 17 ms for a core. A debug build does not optimize the controller, and its busiest functions were openraft's assertions.
 
 Schemathesis found whole numbers written as `512.0`, an absent body, a schedule's shorter name limit, and values above `int64`. It also takes each 412 for an invented `If-Match` as a fault, which `scripts/check-api` permits. The last run passed 3,466 cases.
 
@@ -41,6 +43,23 @@ libvirt runs no hook on a migration's source, so the destination requests the tr
 The leader therefore withdraws a declined transfer only while the source has a connection. Without the hook, the test's migration fails with "Requested export not available".
 
 Installing `qemu-system-x86` for that test made apt remove a `qemu-utils` from backports. The test now uses the unpacked QEMU.
+
+## An independent test
+
+An independent model-run test found these faults. Each has a test that failed before its fix.
+
+| Fault | Rule that now holds |
+| --- | --- |
+| Line feeds in an NBD export name put a forged audit line into the gateway's log | The log's writer keeps every event on one line |
+| After a downgrade, the hook would have stopped the start of every guest | The script runs qblock only to migrate or release a guest with an NBD disk, and only if the executable has the command |
+| The hook took a disk of another local NBD server for the volume of that name. It transferred that volume, or refused the migration while the controllers were down | A bare name counts only at a listener in the gateway's configuration. Connecting to identify the server was rejected, because that can end a `qemu-nbd` |
+| A forced detach that had failed at its fence got 404 when it was repeated, with no fence stored | The 404 follows the fence |
+| Most routes ignored a query, a body or `If-Match`, so `PUT ?pool=` made a volume without a pool | What the OpenAPI document does not declare is refused |
+| A refused permanent deletion left the volume in the trash | Its clones in the trash are checked first. A single command would be atomic, but needs a new format of the log |
+| An operator saw another pool's name in an error, and six commands did not report their denial as one | |
+
+Ten clients then created and deleted volumes with `If-Match` while the leader was killed 15 times. Each of 26 volumes was deleted once, and all 1,285 clones were listed.
+One of those clones had no audit line. That remains open: a reply that awaits the line would need a timeout for a blocked log, and a line from every controller would triple the trail.
 
 ## Encryption
 

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use axum::body::Bytes;
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Uri, header};
 use qblock_protocol::BLOCK_BYTES;
 use qblock_protocol::message::control::TargetIdentity;
 use serde::de::{self, DeserializeOwned};
@@ -58,7 +58,13 @@ impl<T: DeserializeOwned> FromRequestParts<()> for Query<T> {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &()) -> ApiResult<Self> {
-        let query = extract::Query::try_from_uri(&parts.uri);
+        Self::parse_uri(&parts.uri)
+    }
+}
+
+impl<T: DeserializeOwned> Query<T> {
+    pub fn parse_uri(uri: &Uri) -> ApiResult<Self> {
+        let query = extract::Query::try_from_uri(uri);
         query.map(|query| Self(query.0)).map_err(|error| create_argument_failure(error.body_text()))
     }
 }

@@ -11,6 +11,7 @@ mod routes;
 mod server;
 mod session;
 mod tls;
+mod undeclared;
 
 pub use error::{ErrorCode, Failure};
 pub use server::ApiServer;

@@ -39,7 +39,9 @@ pub fn append_file_options(command: Command, arguments: &mut Vec<OsString>) -> R
     }
     if let Ok(Some(path)) = matches.try_get_one::<PathBuf>(CONFIG_OPTION) {
         let options = read_options(path, command, matches);
-        arguments.extend(options.with_context(|| format!("configuration file {path:?}"))?);
+        let options = options.with_context(|| format!("configuration file {path:?}"))?;
+        let index = arguments.iter().position(|it| it == "--").unwrap_or(arguments.len());
+        arguments.splice(index..index, options);
     }
     Ok(())
 }

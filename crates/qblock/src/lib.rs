@@ -9,6 +9,7 @@ mod export_uri;
 mod gateway_signals;
 mod image;
 mod log_limit;
+mod log_writer;
 mod monitor;
 mod process_report;
 mod restore_marker;

@@ -4,19 +4,10 @@ The script fills the pipe, then resets one client's connection, which the gatewa
 must continue, and SIGTERM must end the gateway within 8 s. --control leaves the pipe empty.
 """
 
-import contextlib
 import socket
 import struct
 
-from scenario_support import IsolatedCluster, MIB, Workload, open_volume, os, run_scenario, signal, time, wait_until
-
-
-def fill_pipe(write_descriptor):
-    # A second open file description keeps the gateway's own descriptor blocking.
-    descriptor = os.open(f"/proc/self/fd/{write_descriptor}", os.O_WRONLY | os.O_NONBLOCK)
-    with contextlib.suppress(BlockingIOError):
-        while True:
-            os.write(descriptor, b"\n")
+from scenario_support import IsolatedCluster, MIB, Workload, fill_pipe, open_volume, os, run_scenario, signal, time, wait_until
 
 
 def reset_connection(export_name):

@@ -3,6 +3,7 @@
 QBLOCK names the binary; TMPDIR selects the filesystem. Requires root, nftables, iproute2 and libnbd.
 """
 
+import contextlib
 import json
 import os
 import random
@@ -41,6 +42,14 @@ def wait_until(condition, timeout_seconds):
             return result
         time.sleep(0.3)
     return None
+
+
+def fill_pipe(write_descriptor):
+    # A second open file description keeps the gateway's own descriptor blocking.
+    descriptor = os.open(f"/proc/self/fd/{write_descriptor}", os.O_WRONLY | os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(descriptor, b"\n")
 
 
 def enter_namespaces():

@@ -100,7 +100,7 @@ async fn get_attachment(
 
 /// Issue an export name to a gateway, unless it has one.
 #[utoipa::path(
-    put, path = "/v1/volumes/{name}/attachments/{gateway}", params(AttachmentPath),
+    put, path = "/v1/volumes/{name}/attachments/{gateway}", params(AttachmentPath, IfMatch),
     responses(
         (status = CREATED, description = "Issued", body = AttachmentReport),
         (status = OK, description = "It exists", body = AttachmentReport),
@@ -109,8 +109,10 @@ async fn get_attachment(
 async fn attach_volume(
     session: Session,
     Path(AttachmentPath { name: Name(name), gateway }): Path<AttachmentPath>,
+    condition: IfMatch,
 ) -> ApiResult<(StatusCode, Json<AttachmentReport>)> {
     let handler = async move |admin: Admin| {
+        let admin = select_volume(&admin, &name, &condition).await?;
         let attachments = admin.find_cached_volume(&name).await?.attachments.clone();
         let id = admin.attach_volume(&name, &gateway, false).await?;
         let is_new = attachments.iter().all(|attachment| attachment.attachment_id != id);
@@ -133,7 +135,15 @@ async fn detach_volume(
 ) -> ApiResult<StatusCode> {
     let handler = async move |admin: Admin| {
         let admin = select_volume(&admin, &name, &condition).await?;
-        find_attachment(&admin, &name, &gateway).await?;
+        if let Err(failure) = find_attachment(&admin, &name, &gateway).await {
+            // A client that repeats the request takes a 404 for its completion.
+            let volume_id = admin.find_cached_volume(&name).await?.volume_id;
+            match query.force {
+                true => admin.store_cached_fence(volume_id).await?,
+                false => admin.store_cached_entries(Some(volume_id)).await?,
+            }
+            return Err(failure);
+        }
         admin.detach_volume(&name, Some(&gateway), query.force).await?;
         Ok(StatusCode::NO_CONTENT)
     };
@@ -182,15 +192,16 @@ async fn transfer_volume(
 
 /// Let gateways write by bare name again, once their old guests are stopped.
 #[utoipa::path(
-    post, path = "/v1/volumes/{name}/unlock", params(NamePath),
+    post, path = "/v1/volumes/{name}/unlock", params(NamePath, IfMatch),
     responses((status = OK, description = "The volume", body = VolumeReport)),
 )]
 async fn unlock_volume(
     session: Session,
     Path(NamePath { name: Name(name) }): Path<NamePath>,
+    condition: IfMatch,
 ) -> ApiResult<Json<VolumeReport>> {
     let handler = async move |admin: Admin| {
-        admin.find_cached_volume(&name).await?;
+        let admin = select_volume(&admin, &name, &condition).await?;
         admin.change_volume(&name, VolumeCommand::Unlock).await?;
         create_report(&admin, &name).await
     };

@@ -8,9 +8,12 @@ mod status;
 mod trash;
 mod volumes;
 
+use std::sync::Arc;
+
 use axum::body::Bytes;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{StatusCode, header};
+use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::{Extension, Json, Router};
 use qblock_client::admin::{Admin, AdminError};
@@ -22,6 +25,7 @@ use utoipa_axum::routes;
 
 use crate::error::{ApiResult, ErrorCode, Failure};
 use crate::extract::{MAX_BODY_BYTES, Name};
+use crate::undeclared::refuse_undeclared_parts;
 
 #[derive(OpenApi)]
 #[openapi(info(title = "qblock", description = "Manages a qblock cluster."))]
@@ -62,6 +66,7 @@ pub fn create_router() -> Router {
     }
     let json = Bytes::from(document.to_json().expect("every key is a string"));
     router
+        .route_layer(from_fn_with_state(Arc::new(document.paths), refuse_undeclared_parts))
         .fallback(async || Failure::new(ErrorCode::NotFound, "no such route; see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {
             Failure::new(ErrorCode::MethodNotAllowed, "the Allow header lists this route's methods")

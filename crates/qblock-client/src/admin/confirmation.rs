@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use qblock_protocol::NodeMode;
-use qblock_protocol::message::control::ControlError;
+use qblock_protocol::message::control::{ClientAction, ControlError};
 use qblock_protocol::message::position::ConfirmStart;
 use qblock_protocol::message::session::Hello;
 
@@ -12,6 +12,7 @@ impl Admin {
     /// States that the machines of the nodes `names` were not restored before their current starts.
     /// It needs no controller, and has no effect on a node that has detected a rollback.
     pub async fn confirm_nodes(&self, names: &[String]) -> Result<(), AdminError> {
+        self.check_action(ClientAction::InspectCluster).await?;
         let mut node_ids = Vec::new();
         {
             let state = self.fetch_state().await?;

@@ -74,6 +74,16 @@ impl Admin {
         is_stored.then_some(()).ok_or(AdminError::ChangeNotStored { volume_id })
     }
 
+    /// Like [`Self::store_cached_entries`], for a change that a majority of every group must store.
+    pub async fn store_cached_fence(&self, volume_id: VolumeId) -> Result<(), AdminError> {
+        let update = self.select_cached_entries(Some(volume_id));
+        let node_names = self.store_fence(update, FenceScope::AllGroups).await?;
+        if node_names.is_empty() {
+            return Ok(());
+        }
+        Err(AdminError::FenceFailed { node_names, is_committed: true, locked_names: Vec::new() })
+    }
+
     fn select_cached_entries(&self, volume_id: Option<VolumeId>) -> StateUpdate {
         let state = self.cluster.state();
         let group_index = self.cluster.generate_random().checked_rem(state.group_count().into());

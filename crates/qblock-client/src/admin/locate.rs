@@ -1,6 +1,6 @@
 //! Finds the copies of one block.
 
-use qblock_protocol::message::control::ControlError;
+use qblock_protocol::message::control::{ClientAction, ControlError};
 use qblock_protocol::message::inspect::{CopyClass, LocateBlock};
 use qblock_protocol::{
     BLOCK_BYTES, BlockIndex, GroupEpoch, GroupId, LayerId, Member, NodeId, PayloadStatus, Record,
@@ -44,6 +44,7 @@ impl Admin {
         snapshot_name: Option<&str>,
         block_index: BlockIndex,
     ) -> Result<BlockLocation, AdminError> {
+        self.check_action(ClientAction::InspectCluster).await?;
         let mut volume = self.fetch_volume(volume_name).await?;
         let (mut top_layer_id, size_bytes) = select_top_layer(&volume, snapshot_name)?;
         let block_count = size_bytes.div_ceil(BLOCK_BYTES as u64);

@@ -10,7 +10,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::change::CollectCopies;
 use qblock_protocol::message::control::{
-    BeginChanges, ChangeRefusal, ChangeRequest, DecidedChange, ListCandidates, RecordOutcomes,
+    BeginChanges, ChangeRefusal, ChangeRequest, ClientAction, DecidedChange, ListCandidates,
+    RecordOutcomes,
 };
 use qblock_protocol::message::session::{FetchState, Hello};
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
@@ -72,6 +73,7 @@ impl RebuildReport {
 impl Admin {
     /// Lists the groups without a majority, and the data that they hold. Changes nothing.
     pub async fn find_lost_groups(&self) -> Result<RebuildReport, AdminError> {
+        self.check_action(ClientAction::InspectCluster).await?;
         let state = self.fetch_state().await?;
         let mut report = RebuildReport::default();
         for (group_id, group) in

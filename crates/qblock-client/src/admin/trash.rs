@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 
 use super::{Admin, AdminError};
 
+const MAX_LISTED_CLONES: usize = 20;
 const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Nothing writes to the trash, so a monitor need not ask every node for each sample.
 const USAGE_LIFETIME: Duration = Duration::from_secs(30);
@@ -97,6 +98,9 @@ impl Admin {
         is_forced: bool,
         is_permanent: bool,
     ) -> Result<bool, AdminError> {
+        if is_permanent {
+            self.check_no_trashed_clones(name).await?;
+        }
         let command = VolumeCommand::Delete { is_forced };
         let volume_id =
             self.run_command(AdminCommand::Volume { name: name.into(), command }).await?;
@@ -107,6 +111,28 @@ impl Admin {
             Some(volume_id) if is_permanent => self.purge_volume(volume_id).await.map(|()| false),
             volume_id => Ok(volume_id.is_some()),
         }
+    }
+
+    /// The trash would accept such a volume, and then refuse its purge.
+    async fn check_no_trashed_clones(&self, name: &str) -> Result<(), AdminError> {
+        self.merge_leader_state().await?;
+        let state = self.cluster.state();
+        let Some(volume) = state.find_volume(name).filter(|it| self.can_access_volume(it)) else {
+            return Ok(());
+        };
+        let clones = Vec::from_iter(state.iter_volumes().filter(|it| {
+            it.trash.is_some()
+                && !it.is_deleting()
+                && it.parent.is_some_and(|parent| parent.volume_id == volume.volume_id)
+        }));
+        if clones.is_empty() {
+            return Ok(());
+        }
+        let visible_clones = clones.iter().filter(|it| self.can_access_volume(it));
+        let clone_names =
+            visible_clones.take(MAX_LISTED_CLONES).map(|it| it.name.clone()).collect();
+        let (name, clone_count) = (name.into(), clones.len() as u32);
+        Err(ControlError::HasClones { name, clone_count, clone_names }.into())
     }
 
     pub async fn set_protected(&self, name: &str, is_protected: bool) -> Result<(), AdminError> {

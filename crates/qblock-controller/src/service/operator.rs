@@ -64,13 +64,18 @@ impl Leader {
         }
     }
 
-    /// Removes the names of other pools' clones from `error`.
+    /// Removes the names of other pools and of their clones from `error`.
     pub fn restrict_error(&self, caller: &Caller, mut error: ControlError) -> ControlError {
         if let ControlError::HasClones { clone_names, .. } = &mut error {
             let machine = self.borrow_machine();
             let find_volume = |name: &String| machine.state().find_volume(name);
             clone_names
                 .retain(|name| find_volume(name).is_none_or(|it| caller.can_access_volume(it)));
+        }
+        if let ControlError::ScheduleExists { pool_name, .. } = &mut error
+            && !caller.can_access_pool(Some(pool_name))
+        {
+            pool_name.clear();
         }
         error
     }

@@ -5,15 +5,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use qblock_client::admin::{AdminProvider, add_delegation_routes};
+use qblock_client::admin::{AdminError, AdminProvider, add_delegation_routes};
 use qblock_controller::{
-    Backup, ControllerConfig, RebuildOptions, RebuildReport, rebuild_controllers, run_controller,
+    Backup, ControllerConfig, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
+    run_controller,
 };
 use qblock_protocol::message::control::{
     AdminCommand, ControllerInfo, GetStatus, RemoveController,
 };
 use qblock_protocol::{Revision, Role};
-use qblock_quorum::Cluster;
+use qblock_quorum::{Cluster, ControllersUnavailable};
 
 use super::GlobalOptions;
 use crate::config_file::ConfigFileOption;
@@ -205,7 +206,9 @@ async fn remove_controller(name: &str, options: &GlobalOptions) -> Result<()> {
 async fn save_backup(path: &Path, options: &GlobalOptions) -> Result<()> {
     let directory = options.open_directory()?;
     let cluster = directory.connect(None)?;
-    let backup = Backup::fetch_latest(&cluster, directory.certificate().cluster_id).await?;
+    let backup = Backup::fetch_latest(&cluster, directory.certificate().cluster_id)
+        .await
+        .map_err(expose_cause)?;
     anyhow::ensure!(
         backup.state.group_count() > 0,
         "the controllers have no cluster map, so {path:?} was not written; `qblock status` shows why"
@@ -250,9 +253,23 @@ async fn rebuild_state(
     );
     let (cluster, network) = (directory.connect(None)?, directory.open_network()?);
     let spinner = start_spinner("Rebuilding the controllers' state from the nodes");
-    let report = rebuild_controllers(&cluster, &network, rebuild_options).await?;
+    let report =
+        rebuild_controllers(&cluster, &network, rebuild_options).await.map_err(expose_cause)?;
     drop(spinner);
     options.output.print_report(&report, format_rebuild_report)
+}
+
+/// The cause decides the error code, and a transparent variant omits it from the chain.
+fn expose_cause(error: RecoveryError) -> anyhow::Error {
+    match error {
+        RecoveryError::ControllersUnavailable(ControllersUnavailable {
+            refusal: Some(refusal),
+            ..
+        }) => AdminError::PermissionDenied(refusal).into(),
+        RecoveryError::ControllersUnavailable(cause) => cause.into(),
+        RecoveryError::Refused(cause) => cause.into(),
+        error => error.into(),
+    }
 }
 
 fn format_rebuild_report(report: &RebuildReport) -> String {

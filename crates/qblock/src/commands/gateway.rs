@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread::available_parallelism;
 
 use anyhow::Result;
@@ -89,6 +89,14 @@ pub struct RunOptions {
     _config: ConfigFileOption,
 }
 
+impl RunOptions {
+    pub(super) fn list_addresses(&self, cluster_path: &Path) -> Vec<Address> {
+        let default_socket = self.listen.is_empty().then(|| cluster_path.join(DEFAULT_SOCKET_NAME));
+        let socket = self.socket.clone().or(default_socket).map(Address::Unix);
+        self.listen.iter().copied().map(Address::Tcp).chain(socket).collect()
+    }
+}
+
 impl Command {
     pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
         match self {
@@ -117,17 +125,13 @@ async fn print_gateway_list(options: &GlobalOptions) -> Result<()> {
 }
 
 async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {
-    let RunOptions { socket, listen, tls_directory, rack, threads, cache_size, .. } = run_options;
     let signals = GatewaySignals::listen()?;
     let directory = open_client_directory(&options.get_cluster_path()?, Role::Gateway)?;
+    let addresses = run_options.list_addresses(directory.path());
+    let RunOptions { tls_directory, rack, threads, cache_size, .. } = run_options;
     if has_obsolete_files(directory.path()) {
         check_earlier_release_stopped(&directory).await?;
         remove_obsolete_files(directory.path());
-    }
-    let mut addresses: Vec<_> =
-        listen.into_iter().map(Address::Tcp).chain(socket.map(Address::Unix)).collect();
-    if addresses.is_empty() {
-        addresses.push(Address::Unix(directory.path().join(DEFAULT_SOCKET_NAME)));
     }
     let address_list = addresses.iter().map(Address::to_string).collect::<Vec<_>>();
     let worker_count = NonZeroUsize::try_from(match threads {

@@ -53,6 +53,7 @@ use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::config_file::append_file_options;
 use crate::log_limit::LogLimit;
+use crate::log_writer::SingleLineWriter;
 use crate::output::print_line;
 
 const MAX_QUEUED_LOG_LINES: usize = 8192;
@@ -251,7 +252,7 @@ fn initialize_logging() -> WorkerGuard {
     let filter = EnvFilter::try_from_env("QBLOCK_LOG");
     tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("qblock=info")))
-        .with_writer(writer)
+        .with_writer(move || SingleLineWriter(writer.clone()))
         .with_ansi(stderr().is_terminal())
         // Reporting a failed write to standard error would panic.
         .log_internal_errors(false)

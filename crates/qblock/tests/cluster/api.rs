@@ -84,6 +84,66 @@ fn serves_volumes_snapshots_attachments_pools_schedules_and_trash() {
 }
 
 #[test]
+fn refuses_request_with_part_that_its_route_would_ignore() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let api = ApiClient::from_socket(&cluster);
+    api.send_request("PUT /v1/volumes/quickstart/snapshots/s", 201);
+    let volumes = api.send_request("GET /v1/volumes", 200);
+    let stale_condition = [r#"If-Match: "0-0""#];
+
+    for (request, headers, expected_status) in [
+        (r#"PUT /v1/volumes/new?pool=show {"size_bytes":512}"#, &[][..], 400),
+        ("DELETE /v1/volumes/quickstart/snapshots/s?dry_run=true", &[], 400),
+        (r#"DELETE /v1/volumes/quickstart {"permanent":true}"#, &[], 400),
+        ("PUT /v1/volumes/quickstart/snapshots/new", &stale_condition, 400),
+        ("PUT /v1/volumes/quickstart/attachments/gateway-0", &stale_condition, 412),
+        ("POST /v1/volumes/quickstart/unlock", &stale_condition, 412),
+    ] {
+        let (status, body) = api.send_with_headers(request, headers);
+
+        assert_eq!(status, expected_status, "request={request} body={body}");
+    }
+    let list_snapshots = |volumes: &Value| {
+        Vec::from_iter(
+            volumes["items"].as_array().unwrap().iter().map(|it| it["snapshots"].clone()),
+        )
+    };
+    assert_eq!(list_snapshots(&api.send_request("GET /v1/volumes", 200)), list_snapshots(&volumes));
+}
+
+#[test]
+fn keeps_volume_out_of_trash_if_it_refuses_permanent_deletion() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let api = ApiClient::from_socket(&cluster);
+    api.send_request("PUT /v1/pools/show", 201);
+    api.send_request(r#"PATCH /v1/pools/show {"trash_retention_seconds":3600}"#, 200);
+    api.send_request(r#"PUT /v1/volumes/golden {"size_bytes":512,"pool":"show"}"#, 201);
+    api.send_request("PUT /v1/volumes/golden/snapshots/v1", 201);
+    api.send_request(r#"PUT /v1/volumes/clone {"parent":"golden@v1"}"#, 201);
+    api.send_request("DELETE /v1/volumes/clone", 204);
+
+    api.assert_fails("DELETE /v1/volumes/golden?permanent=true", 409, "in_use");
+
+    assert_eq!(api.list_names("/v1/trash"), ["clone"]);
+}
+
+#[test]
+fn reports_repeated_forced_detach_as_complete_only_once_its_fence_is_stored() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let api = ApiClient::from_socket(&cluster);
+    api.send_request("PUT /v1/volumes/quickstart/attachments/gateway-0", 201);
+    let request = "DELETE /v1/volumes/quickstart/attachments/gateway-0?force=true";
+    let node_names = ["node-1", "node-2"];
+    node_names.iter().for_each(|name| cluster.kill_process(name));
+
+    api.assert_fails(request, 503, "outcome_unknown");
+    api.assert_fails(request, 503, "outcome_unknown");
+
+    node_names.iter().for_each(|name| cluster.start_process(name));
+    wait_until(|| api.send_with_headers(request, &[]).0, |&status| status == 404);
+}
+
+#[test]
 fn creates_each_clone_once_while_leader_is_killed() {
     const CLIENT_COUNT: usize = 4;
     const CLONES_PER_CLIENT: usize = 10;

@@ -22,6 +22,7 @@ mod inspection;
 mod labels;
 #[cfg(feature = "synthetic")]
 mod large_node;
+mod libvirt_hook;
 mod lifecycle;
 mod losses;
 mod monitoring;

@@ -11,7 +11,7 @@ use qblock_rpc::{Connection, Refusal, RpcError};
 use serde_json::Value;
 
 use crate::support::{
-    ApiClient, CommandRunner, TestCluster, generate_loopback_address, wait_until,
+    ApiClient, CommandRunner, TestCluster, TestVolume, generate_loopback_address, wait_until,
 };
 
 /// The operator `pipeline` manages the pool `own`, whose volume `disk` is a clone of `golden@v1`. The volume
@@ -112,6 +112,12 @@ fn limits_commands_of_operator_to_its_pools_and_records_each_refusal() {
         ("node drain node-0", "node.drain node-0"),
         ("volume usage", "cluster.inspect -"),
         ("status", "method.call GetStatus"),
+        ("controller backup stolen", "method.call GetStatus"),
+        ("controller rebuild --yes", "method.call PrepareRebuild"),
+        ("fsck", "cluster.inspect -"),
+        ("block locate disk 0", "cluster.inspect -"),
+        ("node confirm node-0 --yes", "cluster.inspect -"),
+        ("group rebuild --yes", "cluster.inspect -"),
     ] {
         assert_eq!(operator.read_error_code(command), "permission_denied", "command={command}");
         wait_for_audit_event(&cluster, &format!("{event} operator pipeline denied"));
@@ -124,6 +130,33 @@ fn limits_commands_of_operator_to_its_pools_and_records_each_refusal() {
     assert_eq!(list_tags(&cluster.run_json("volume list")), list_tags(&catalog));
 
     cluster.run_with_admin(async |_| check_protocol_limits(&cluster).await);
+}
+
+#[test]
+fn names_no_other_pool_and_none_of_its_volumes_in_error() {
+    let (cluster, operator) = start_cluster();
+    cluster.run("schedule create daily --pool other --every 1d --keep 1");
+    cluster.run("snapshot create disk@s");
+    cluster.run("volume clone disk@s hidden --pool other");
+
+    for (command, expected_end) in [
+        ("schedule create daily --pool own --every 1d --keep 1", "exists, in another pool\n"),
+        ("snapshot delete disk@s --yes", "first: they are in other pools\n"),
+    ] {
+        operator.assert_fails(command, expected_end);
+    }
+}
+
+#[test]
+fn takes_no_audit_event_from_export_name_with_line_feeds() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let export_name = "x\n{\"type\":\"audit\",\"action\":\"forged\"}\ny";
+
+    assert!(TestVolume::connect(&cluster.get_gateway_address(0), export_name).is_err());
+
+    wait_until(|| cluster.read_log("gateway-0"), |log| log.contains("NBD export refused"));
+    let events = list_audit_events(&cluster);
+    assert!(events.iter().all(|event| !event.starts_with("forged")), "events={events:#?}");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use qblock_protocol::message::control::ControlError;
+use qblock_protocol::message::control::{ClientAction, ControlError};
 use qblock_protocol::message::inspect::{CopyReport, LocateBlock};
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
@@ -53,6 +53,7 @@ impl Admin {
         &self,
         report_progress: impl Fn(u32, u32),
     ) -> Result<FsckReport, AdminError> {
+        self.check_action(ClientAction::InspectCluster).await?;
         let group_count = self.fetch_state().await?.group_count();
         let group_ids = (0..group_count).map(GroupId::new).collect();
         Ok(self.verify_groups(group_ids, None, report_progress).await)

@@ -63,7 +63,8 @@ pub enum ControlError {
     SnapshotExists { name: String, snapshot_name: String },
     /// `clone_names` has the first of the `clone_count` names.
     #[error(
-        "{name:?} has {clone_count} clone(s), which must be deleted or flattened first: {clone_names:?}"
+        "{name:?} has {clone_count} clone(s), which must be deleted or flattened first: {}",
+        describe_clones(.clone_names)
     )]
     HasClones { name: String, clone_count: u32, clone_names: Vec<String> },
     #[error("no running gateway is named {name:?}; the gateways are {gateway_names:?}")]
@@ -132,7 +133,7 @@ pub enum ControlError {
     VolumeReceiving { name: String },
     #[error("the trash has no volume {name:?}; see `qblock trash list`")]
     NotInTrash { name: String },
-    #[error("schedule {name:?} already exists, in pool {pool_name:?}")]
+    #[error("schedule {name:?} already exists, in {}", describe_pool(.pool_name))]
     ScheduleExists { name: String, pool_name: String },
     #[error("no schedule is named {name:?}; see `qblock schedule list`")]
     ScheduleNotFound { name: String },
@@ -159,6 +160,16 @@ impl ControlError {
     pub fn is_denial(&self) -> bool {
         matches!(self, Self::PermissionDenied { .. } | Self::NotAuthorized(_))
     }
+}
+
+/// An operator is given only the names in its pools.
+fn describe_clones(names: &[String]) -> String {
+    if names.is_empty() { "they are in other pools".into() } else { format!("{names:?}") }
+}
+
+/// An operator is given an empty `name` for a pool that it does not manage.
+fn describe_pool(name: &str) -> String {
+    if name.is_empty() { "another pool".into() } else { format!("pool {name:?}") }
 }
 
 /// Why one replica set change did not start.
