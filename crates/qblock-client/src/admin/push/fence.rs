@@ -137,7 +137,7 @@ impl Admin {
     ) -> Vec<String> {
         let node_ids: BTreeSet<_> = replica_sets.into_iter().flatten().collect();
         let missing_ids = node_ids.difference(&votes.confirmed_ids);
-        missing_ids.map(|&node_id| self.get_node_name(node_id)).collect()
+        Vec::from_iter(BTreeSet::from_iter(missing_ids.map(|&node_id| self.get_node_name(node_id))))
     }
 
     /// Completes when the fence is durable on the node. A node without an incarnation has no position.
