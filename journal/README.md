@@ -119,6 +119,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [write-latency](write-latency.md): Where a write's time goes, and huge pages.
 - [write-trace](write-trace.md): The stages of a healthy write, typical and slowest, and what delays single nodes.
 - [disk-tail](disk-tail.md): The disk's share of the p99, and scheduling changes that did not help.
+- [disk-time](disk-time.md): The device's limits, the product's share of them, and a log that was half its size.
 - [disk-bytes-and-passes](disk-bytes-and-passes.md): A `stat` that cost each frame a pass, cheaper proofs, further layouts, and nodes of 2 GiB.
 - [cpu-and-wake-ups](cpu-and-wake-ups.md): The first CPU profiles, wake-ups and the read path.
 - [copies-and-polling](copies-and-polling.md): Memory copies, page faults and busy polling.
@@ -140,7 +141,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [results-of-0.2](results-of-0.2.md): Release 0.2.0 against 0.1.0.
 - [cost-of-fixes](cost-of-fixes.md): What the witness file's sync before each vote and the gateways' witness tables cost. **Partly replaced:** both mechanisms, by [certificates](certificates.md).
 - [cost-of-certificates](cost-of-certificates.md): Latency, CPU time and disk requests with certificates, against 0.2.0.
-- [node-size-and-host-cache](node-size-and-host-cache.md): Why the benchmark's nodes have 1 GiB, and the main figure against 0.2.0 at that size.
+- [node-size-and-host-cache](node-size-and-host-cache.md): Why the benchmark's nodes have 1 GiB, when the host's cache stalls the disk, and the main figure against 0.2.0 at that size.
 - [position-reports](position-reports.md): Which holders receive a node's position, and what that costs in a large cluster.
 - [node-handlers](node-handlers.md): What a node's handlers and background tasks add to a request.
 - [scale](scale.md): The first runs with 1,000 nodes and 60 machines.

@@ -31,6 +31,8 @@ Only the check is outside the noise. Wrong guess: it must also lower the request
 
 ## Built, but not merged
 
+The last two ideas were [merged later](disk-time.md), and their patches are in 8c19da7f.
+
 | Patch in `experiments/` | Idea | State |
 | --- | --- | --- |
 | `deferred-block-write.patch` | A copied block goes to its slot after its frame, and proofs and truncation wait for that write. A 64 KiB write at depth 1 then waits for half the bytes and one sync | p50 2.43 against 2.78 on a busy machine with four writers; depth 1 on an idle one was not measured. It passes the store's random crash tests, but fails four directed ones, which expect the block in its slot at the acknowledgement |
@@ -108,7 +110,7 @@ The borrowed logs of six such nodes are 1.7 GiB of distinct pages, all rewritten
 **A repetition on another, busy host did not confirm that gain.** In the order 64, 256, 256 and 64 MiB, saturation was 238, 277, 266 and 464 MB/s, and the p99 at 180 MB/s was 7.6, 7.0, 5.2 and 6.3.
 The smaller loan cost 0.15 bytes per byte there. Each cluster's p99 was higher at 90 and 135 MB/s than at 180, which it ran last, so the host may still have been writing the warm-up's data.
 
-The cause therefore remains a hypothesis. The skeleton fits it, as it was fast with 2 GiB only when it wrote nothing but its logs; we did not repeat that run.
+The cause remained a hypothesis until [a later series](node-size-and-host-cache.md#the-hosts-rule). The skeleton fits it, as it was fast with 2 GiB only when it wrote nothing but its logs; we did not repeat that run.
 No limit met 5 ms, and a smaller log costs bytes and requests on every other disk, so the default stays.
 
 Reusing the most recently freed slot first was not built. Each overwrite frees one slot and takes one, and the allocator already prefers low slots, so the number of distinct slots follows the number of distinct blocks.

@@ -231,3 +231,31 @@ does both in one step.
 
 Under load the node has 2,110 MB, or 35 bytes per copy, and **misses 32**. A node with 100,000 copies has about 600 MB under the same
 load, of which the payload cache is 256 MiB, so each further copy takes 25 bytes. We did not shrink that cache to meet the figure.
+
+## A restart on several threads
+
+The target became 15 s, and one thread took 21 to 22 s on an idle machine. 20444e2d gives a store one thread for each 64 GiB of quota, up to eight. They decode and hash the rows, append them to
+disjoint buffers, and sort and convert one buffer each. The node's thread keeps what depends on the order of the rows: the bitmaps, the side table and the totals.
+Results are joined in order, so the index does not depend on the number of threads, and the simulator uses one.
+
+With only the decoding and the conversion on threads, the node's thread spent a quarter of the reading on appending to the buffers, and another on zeroing new read buffers, because their pool holds
+only 4 MiB. The first moved to the threads too, and the pool is larger during the reading. Neither gain was timed alone.
+
+One run on the disk and one on tmpfs, at the same time on an idle guest, with 7cd47189's steps and no link-time optimization:
+`bench large-node --copies 60000000 --duration 8s --volume-size 200MiB`.
+
+| | Disk | tmpfs |
+| --- | --- | --- |
+| Restart; after the reclamation, s | **11.6**; 8.7 | 11.2; 8.0 |
+| Its peak; after it; under load, MB | 1,731; 1,502; 1,848 | 1,706; 1,518; 1,860 |
+| Reclaiming 10,050,000 copies, s | 153 | 157 |
+| Longest write meanwhile, ms | **67** | 70 |
+| p99 before; meanwhile; afterwards, ms | 17.8; 29.6; 37.4 | 14.9; 30.0; 41.7 |
+
+The threads cost about 100 MB. The restart and the longest stall meet their targets, and **the ratio of 1.7 misses 1.2**.
+
+p99 rose with time, on tmpfs too, and stayed high afterwards, so the drops were not the cause. With the third node down, the journal gains about 1,700 records per second.
+A log of 256 MiB held 16 MiB of them, and each pass appended an eighth again in one step. With 1.3 million copies on a busy machine, that step took 6 to 15 ms at 50,000 records.
+Since c895b301 a snapshot replaces the records at four times its own length, or 1 MiB, and the step took 0.6 to 3.4 ms.
+
+That run lasted only 30 s, and its p99 did not change: 11 to 17 ms against 15 to 17. **We did not repeat the full size.** A large catalog still permits many records, and so long steps.

@@ -22,8 +22,44 @@ Before each run, fio wrote random 32 KiB blocks with `O_DSYNC` at 12,000 per sec
 | 12 GiB | The six first runs | 1.3 to 1.7 |
 | 12 GiB | The twelve later runs | 4.9 to 49 in ten, 1.5 in two |
 
-So the disk becomes slow at the total size of six 2 GiB nodes without qblock. We presume that the host throttles writes once too many distinct pages of its cache are dirty; **this is not confirmed**.
-The slowdown probably explains the inconclusive series.
+So the disk becomes slow at the total size of six 2 GiB nodes without qblock. The slowdown probably explains the inconclusive series.
+
+A later series of searches with 2 GiB had three alternating rounds. 6d2cbf9f reached 21, 31 and 73 MB/s, of which the last missed the p99 target, and 965defd 14, 9 and 15.
+
+## The host's rule
+
+We cannot see the host, so the rule is inferred. A probe with 24 threads made direct writes at Poisson arrivals to a file of 12 GiB, and printed the p99 of every 1 or 2 s.
+All its random writes were synced, except in the last two rows. The last five rows are from three further hosts.
+
+| Writes | Result |
+| --- | --- |
+| Sequential, 1 MiB | 3.9 GB/s for the first 7.9 GB, then 600 to 660 MB/s |
+| Then 32 KiB at 600 MB/s, within the last GiB; within the first | p99 0.8 to 1.1; 9 to 12 |
+| The same within 12 GiB | 1.0 for 2 s, or 36,000 writes. Then only 300 MB/s, at 6 to 8 |
+| At 100 MB/s, after a pause | 0.6 for 12 s, or 37,000 writes. Then 4.3 |
+| After 35 s without writes, 800 MB/s within 3 GiB; 6 GiB; 9 GiB | 0.8; 0.9; about 5, at about 500 MB/s |
+| After a fill and 36 s without writes, **4 KiB at 12 MB/s** | 0.5 to 1.0 for 10 s, or about 33,000 writes. Then up to 11 for 16 s, 0.5 for 12 s, and 5 again |
+| After 4 s more, 4 KiB at 40 MB/s | 0.6 for 1 s, then 6 to 7 |
+| qblock at 180 MB/s, phases of 5 s | 100, 868, 1,180, 1,343, 1,196, **7.5**, 1,491, 823, 840, 1,278, 1,303, **7.1**, 848, 1,229, 1,278, 1,614, 1,114 |
+| 4 KiB at 40 MB/s, in a file that was only allocated | 0.3 for all 12 s, or 117,000 writes |
+| Then 64 KiB at 200 MB/s | 0.6 for 14 s, 9 to 18 for 8 s, and 0.6 again |
+
+1. A flush does not clean the host's cache, and rewriting a dirty page is free.
+2. At about 8 GB of dirty data the host writes it back. That takes 8 to 25 s, during which the device stalls for several milliseconds at a time, even at a low rate.
+3. **The host counts dirty data in units that depend on the first write**, presumably the large folios of its page cache. After a fill with 1 MiB requests, about 35,000 scattered
+   writes reach the limit whether they have 4 or 32 KiB, which gives a mean unit of about 400 KB.
+
+Six nodes of 1 GiB stay below the limit. Two such clusters in a row can exceed it if the filesystem gives them different blocks, which probably explains some collapses at that size.
+
+With 2 GiB the product makes 35,000 scattered writes in about 5 s at 180 MB/s. A confirmation of 30 s without a stall then needs about a sixth of that rate, which is what the searches find.
+**With nodes of 2 GiB, the main figure measures the host's cache.**
+
+| Design | Why it does not help (calculated) |
+| --- | --- |
+| Reuse the last freed slot first | Overwrites scatter the hot blocks over the file, so that slot is in a random unit too. And most scattered writes are write-back, whose offset is fixed |
+| Keep hot blocks together | They and the logs then take about half of the limit, and the cold volumes dirty the rest in about 9 s |
+| A shorter log | More write-back, so more scattered writes |
+| A segment log | It writes 2.7 times the data of three copies at 85% full, so 8 GB in 30 s is 33 MB/s |
 
 ## 965defd against 9ac74b2a, with 1 GiB
 
