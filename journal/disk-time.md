@@ -1,7 +1,7 @@
 # Where the disk's time goes
 
 Problem: at 8c19da7f the disk was 55 to 65% of a slow write, the product wrote 4.07 bytes per byte against a target of 3.9, and it saturated at
-two thirds of the skeleton's rate. **Result: 3.97 bytes per byte, and the other targets are still missed.**
+two thirds of the skeleton's rate. **Result: 3.95 to 3.97 bytes per byte, and the other targets are still missed.**
 
 Figures are from idle 32-vCPU guests, `qblock bench pressure --quota 1GiB`, unless the text says otherwise. Latencies are in ms, for writes of at most 64 KiB.
 Hosts differ, so compare only within a table.
@@ -80,9 +80,20 @@ Only the bytes and the requests of compaction are outside the noise. Faster fram
 | The slot is written after the frame (`experiments/deferred-block-write.patch`) | 1.05 | 6.6 |
 | No copy: the block, a sync, the frame, a sync | **0.98** | 3.2 |
 
-**Wrong guess:** one sync must beat two. This device's flush costs less than the copy does. A frame now holds a copy only if the previous frame took at least 0.5 ms, which is
+**Wrong guess:** one sync must beat two. This device's flush costs no more than the copy does. A frame now holds a copy only if the previous frame took at least 0.5 ms, which is
 true under load and on a disk with a slow flush. We did not measure such a disk. The target of about 0.7 ms is missed, and the disk is not the main cause: by the first table,
 the second durable write of three copies explains about 0.2 of the 0.5 ms between the two sizes.
+
+A check of 6937ac14 on another host, with seven samples each:
+
+| Copy | Depth 1: p50 | Bytes per byte | 8,500 requests per second: p50 | p99 (range) | Requests | Bytes per byte |
+| --- | --- | --- | --- | --- | --- | --- |
+| Always | 1.03 | 7.0 | | | | |
+| **After a frame of 0.5 ms** | 0.95 | 3.3 | 2.10 | 6.7 (5.9 to 9) | 6.9 | 3.95 |
+| Never | 1.05 | 3.3 | 2.01 | 6.3 (6.0 to 7) | 7.0 | 3.90 |
+
+The last two rows do the same at depth 1, so the difference in latency there is noise, and only the halved bytes are certain. Under load the copy gains nothing on this device.
+A higher threshold would probably meet the byte target and keep the copy for slow disks; we did not try one.
 
 ## Without gain
 

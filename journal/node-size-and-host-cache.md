@@ -61,6 +61,15 @@ With 2 GiB the product makes 35,000 scattered writes in about 5 s at 180 MB/s. A
 | A shorter log | More write-back, so more scattered writes |
 | A segment log | It writes 2.7 times the data of three copies at 85% full, so 8 GB in 30 s is 33 MB/s |
 
+### Small first writes
+
+The third point suggests a design: grow the data file with zeros in requests of 16 KiB that cannot be merged, so that the host's units are that small.
+With that change to 6937ac14, nodes of 2 GiB saturated at 492 MB/s. At 180 MB/s, 19 of 20 phases of 5 s had a p99 of 9 to 19, and one of 41, instead of about 1,000 in the table above.
+That is one run, on another host and without a control there. **It avoided the collapse, but no phase met 5 ms**, and we ran no search with it.
+
+We did not merge it. It takes 64 times the requests for each growth and makes every reservation wait for them. It helps only on blocks that the host has not cached yet, and
+only if the host keeps flushed data dirty, which is not a durable disk. `experiments/small-first-writes.patch` has the change; the measured build had it behind a switch, and this form was not compiled.
+
 ## 965defd against 9ac74b2a, with 1 GiB
 
 Each of three rounds ran the first command on 965defd and then on 9ac74b2a, and then the second command likewise. All runs used the load generator of 9ac74b2a, with `--executable`. There was no warm-up run.
