@@ -56,3 +56,32 @@ last steps after an import stay unwritten, so the first write to each of their s
 **`qemu-img convert`** keeps one write of 2 MiB in flight. Its 6.6 ms are a chain of whole-request steps, in which no thread exceeds a quarter of a core. `-W` lets it overlap them.
 
 **Writes at depth 1** are slower than in 0.2.0: on the busy Xeon's disk, 4 KiB writes reached 468 to 484 per second against 643 to 738. A write now waits for three votes, and the three syncs share one disk.
+
+## The last series
+
+Release builds of 965defd, and of 6937ac14 with the rule about zeros (fe1eafe8), on an idle EPYC guest. Our timeout ended the third round of the sequential jobs early. Timed jobs ran for 1 s.
+
+| Job | 965defd | Candidate |
+| --- | --- | --- |
+| One volume's read, depth 16, MB/s | 1,012, 1,200, 1,224 | 1,437, 1,766, 1,757 |
+| The same over four connections | 1,208, 1,308, 1,389 | 1,724, 1,707, 1,784 |
+| The same at depth 1 | 375, 399 | 687, 683 |
+| One volume's overwrite, depth 16, MB/s | 862, 926, 784 | 849, 823 |
+| `volume import`, MB/s | 590, 578, 600 | 429, 607, 521 |
+| `volume export`, MB/s | 175, 1,083, 912 | 576, 1,340, 989 |
+| `qemu-img convert` to a volume, MB/s | 271, 313, 308 | 307, 337, 319 |
+| 4 KiB write, depth 1, IOPS | 2,016, 1,353, 1,978 | 1,932, 1,806, 1,690 |
+| 64 KiB write, depth 1, IOPS | 843, 914, 813 | 708, 708, 812 |
+| 4 KiB read, depth 1, IOPS | 2,855, 2,665, 3,869 | 4,613, 3,821, 3,677 |
+| 4 KiB uniform write, 8 x 16, IOPS | 35,912, 35,633, 38,385 | 36,451, 30,294, 31,140 |
+| 64 KiB uniform write, 8 x 16, IOPS | 9,566, 9,168, 9,140 | 9,488, 9,598, 9,946 |
+| 4 KiB Zipf read, 8 x 16, IOPS | 149,599, 132,646, 145,559 | 188,243, 173,963, 187,626 |
+| Compile, MB/s | 419, 413, 439 | 409, 399, 426 |
+| Login storm, MB/s | 988, 930, 983 | 911, 975, 963 |
+| Render cache, MB/s | 755, 738, 819 | 579, 573, 703 |
+
+- **The rule about zeros showed no gain.** Import reached 0.88 of 965defd, against 0.95 before it, with runs that span 429 to 607. We measured only the removal of all zeros, under fio, and never this rule alone.
+- Export's gain of 1.3 did not recur with the shorter queue. Its runs vary by more than that.
+- The render cache, 4 KiB writes at 8 x 16 and 64 KiB writes at depth 1 are 13 to 23% slower than 965defd. We did not find their causes. The render cache was 9% slower at 8c19da7f, in a noisy series.
+- One connection meets its target of 1.3x. Four connections miss theirs of 1.5x, and random reads theirs of 1.5x. No write path meets its target.
+- The Rust client was measured only through import and export.
