@@ -47,10 +47,12 @@ The second series ran on b07b99ed, with those changes, at 240 MB/s:
 Parts no longer raise the median, and every paced p90 is lower, by 7 to 21%. But the p99 follows something else: wherever it exceeds 7 ms, 75 to 80% of the slowest writes
 had waited over 6 ms for their third vote. So one member paused, with or without pacing.
 
-## What to try next
+## The pauses
 
-1. Find those pauses of single nodes. They hide any gain of pacing.
-2. Then compare parts of 256 KiB in longer runs. The patch has 128 KiB; set `MIN_PART_BYTES` to four blocks, `MAX_PART_COUNT` to 4 and `MAX_PACING_TIME` to 16 ms, and adapt its tests.
+[The trace](write-trace.md#the-node-that-pauses) found their cause. Without them, parts of 128 KiB lower the p99 at 225 MB/s from 5.7 to 4.5 ms, and raise that of large writes from 13 to 25.
+
+Two rules were added for a missing member. The next part leaves while the previous one's positions are stored, so it does not wait for two further syncs.
+And once a part is certified without a member's reply, the remaining parts leave together, because that part's blocks stay locked until the whole write ends.
 
 ## The write's CPU time
 

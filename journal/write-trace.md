@@ -57,3 +57,45 @@ The CPU with the disk's interrupt was 57% busy, and the median CPU 27%.
 | Only writes with no 1 MiB write in the 6 ms before them | 5.3 | 10.2 |
 
 No single cause is half of the tail. Wrong guesses: block locks, which are at most 6% of the p99; flow control, page faults and wake-up latency, which are nothing.
+
+## The node that pauses
+
+Pacing had [shown no gain](paced-writes.md), because single members paused. In the slowest writes, the node's thread was runnable for the whole wait, and lost a third of it to preemptions.
+We recorded its CPU: **59 to 87% of the slowest writes had waited for a node on the CPU that takes the disk's interrupt**, where nodes spent 2% of their time in an earlier run.
+That CPU completes every write and starts every flush, and the scheduler moves a thread towards the CPU that wakes it. A node needs 60 to 70% of a CPU, and gets less there, so its queue grows until it leaves.
+
+At 225 MB/s with the trace, seven variants alternated every 310 ms for 33 s. Each cell has two clusters; latencies are in ms. A third cluster, in which the disk stalled in a quarter of the periods, had a p99 of 7.5 to 12.4 in all variants.
+
+| Variant | p50 | p99 | Slow writes: µs until the node's handler | Node on the interrupt's CPU | p99 of large writes |
+| --- | --- | --- | --- | --- | --- |
+| Neither | 2.02, 1.95 | 8.0, 6.9 | 2,000, 1,639 | 69%, 59% | 15, 14 |
+| Pacing | 2.06, 2.01 | 9.4, 7.5 | 3,413, 2,154 | 87%, 76% | 28, 25 |
+| Nodes avoid that CPU | 1.89, 1.93 | 5.6, 5.8 | 632, 562 | 0 | 13, 13 |
+| **Both** | 1.98, 2.02 | **4.5, 4.5** | 356, 400 | 0 | 25, 24 |
+| Both, with parts of 256 KiB | 1.94, 1.99 | 4.8, 4.7 | 365, 381 | 0 | 21, 20 |
+| Both, and a part follows the second vote | 1.97, 1.92 | 4.9, 4.3 | 353, 368 | 0 | 25, 24 |
+| Control: pacing, and nodes avoid another CPU | 2.03, 2.04 | 6.8, 6.8 | 1,933, 2,027 | 71%, 78% | 25, 26 |
+
+So each change hid the other's gain, and [an earlier attempt](disk-tail.md#attempts) at the first was dismissed as noise.
+The control was needed because this guest's kernel is booted with `sched_vcpu_pack=15`, which may treat threads with any affinity differently. It gains something, but leaves the pauses.
+
+`disk/src/interrupts.rs` excludes the CPUs of the disk controller's MSI interrupts when a node starts. A disk with a queue for each CPU has no such CPU, so **this gain applies only to disks with few queues**,
+and is probably largest here, where one CPU completes the writes of six nodes.
+
+The product with both (e82d323a, before its last rebase), without the trace. It also has the changes to compaction that followed the first table. Phases of 3 s:
+
+| p99, ms | About 177 MB/s | 237 | 293 | 355 | One search, with a confirmation of 6 s |
+| --- | --- | --- | --- | --- | --- |
+| Both, two clusters | 4.8, 4.0 | 5.3, 4.8 | 5.9, 7.0 | 7.6, 10.2 | 298 MB/s |
+| 965defd, one cluster | 5.0 | 6.9 | 6.2 | 8.3 | 219 MB/s |
+
+The fixed rates show that 298 MB/s is a good run, and not the usual one.
+
+## What did not help
+
+| Guess | Result |
+| --- | --- |
+| The runtime polls its sockets only every 61 tasks, so disk completions starve them | Worse. At 225 MB/s the p99 was 8.4 and 8.0 with 61, 9.5 and 9.5 with 7, and 10.9 and 9.3 with 2. The wait moved to the frames and votes |
+| The node's links on a network thread; write-back submitted by io_uring's workers; a node with nice -10 | No gain in one run on a disturbed host, before the cause was known. Worth a repetition |
+| While the disk stalls, writes spend hundreds of milliseconds in the `lock` stage, so hot blocks form convoys | A model of `WriteQueue` with a hot volume's traffic gives a p99 of 1.7 write latencies at 2 ms, and 3.3 at 160 ms, with or without the limit on merging. We conclude that the backlog waits for the volume's admission, which that stage includes. We did not separate the two in a trace |
+| [A second version in flight](gateway-path.md#rejected-a-second-version-in-flight) | Not built again: by the first trace it can gain at most 6% of the p99 |

@@ -84,6 +84,7 @@ class Write:
     # From the second vote to the last one.
     third_vote_ns: int = 0
     node_thread: int = 0
+    node_cpu: int = 0
     # What the disk did during the frame, and the node's thread during the transfer.
     activity: list[float] = field(default_factory=list)
 
@@ -156,6 +157,7 @@ class Trace:
         last_ns, tag = max(votes[-1] for votes in rounds)
         write.third_vote_ns = min(last_ns, certified_ns) - max(votes[1][0] for votes in rounds)
         _, sequence, write.node_thread = events["Stored"][tag]
+        write.node_cpu = events["Arrived"][tag][1]
         node_frames = frames[write.node_thread]
         _, sealed_ns, written_ns = node_frames[bisect_left(node_frames, (sequence,))]
         call_names = "CallQueued CallReleased SendStarted Arrived LogSpace KeysLocked"
@@ -217,6 +219,11 @@ def format_dominant_stages(writes: list[Write]) -> str:
     """Returns the percentage of `writes` for which each stage is the longest."""
     names = Counter(STAGE_NAMES[it.stage_ns.index(max(it.stage_ns))] for it in writes)
     return " ".join(f"{name}{count * 100 // len(writes)}" for name, count in names.most_common(5))
+
+
+def format_node_cpus(writes: list[Write]) -> str:
+    cpus = Counter(write.node_cpu for write in writes).most_common(2)
+    return " ".join(f"cpu{cpu}:{count * 100 // len(writes)}%" for cpu, count in cpus)
 
 
 def print_latencies(label: str, small: list[Write], large: list[Write]) -> None:
@@ -307,7 +314,7 @@ def main() -> None:
             f" slow {format_stages(slow)}",
             f" {format_activity(slow)} {format_counterfactuals(small, large)}",
             f" typical {format_stages(typical)} {format_activity(typical)}",
-            f" longest {format_dominant_stages(slow)}",
+            f" longest {format_dominant_stages(slow)} {format_node_cpus(slow)}",
         ]
         print(*lines[: arguments.detail], sep="\n", end="\n" * bool(arguments.detail))
 
