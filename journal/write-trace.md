@@ -99,3 +99,11 @@ The fixed rates show that 298 MB/s is a good run, and not the usual one.
 | The node's links on a network thread; write-back submitted by io_uring's workers; a node with nice -10 | No gain in one run on a disturbed host, before the cause was known. Worth a repetition |
 | While the disk stalls, writes spend hundreds of milliseconds in the `lock` stage, so hot blocks form convoys | A model of `WriteQueue` with a hot volume's traffic gives a p99 of 1.7 write latencies at 2 ms, and 3.3 at 160 ms, with or without the limit on merging. We conclude that the backlog waits for the volume's admission, which that stage includes. We did not separate the two in a trace |
 | [A second version in flight](gateway-path.md#rejected-a-second-version-in-flight) | Not built again: by the first trace it can gain at most 6% of the p99 |
+
+## What stands in the way
+
+With both changes at 225 MB/s, the slow writes spend 2.0 to 2.2 ms on their frame and the wait for it, and about 0.4 ms each on the block lock, the way to the node and the reply.
+Without the third vote the p99 would be 3.9 to 4.0 ms instead of 4.5. The typical write takes 2 ms, because it passes twice through one device that six nodes share.
+Twice the reference's figure, about 400 MB/s, is this workload's saturation rate (403 to 434), so it needs fewer bytes and passes, and no further scheduling.
+
+Pacing has a cost where a client waits for its large writes. In one run of 2 s on a busy machine, the mixed workload at depth 4 on four volumes wrote 193 MB/s with it and 216 without.
