@@ -64,3 +64,15 @@ The write's p50/p99 in the same clusters. The first three variants are unsafe, a
 It would be a new stored structure with its own rules for damage, so it was not built.
 
 Releasing a block's lock before the certificate was rejected by argument: the next patch implies the commit mark of its base, and a reader returns a marked record at once.
+
+## With paced large writes
+
+We expected [pacing](paced-writes.md) to shorten both steps' tails. `bench pressure --quota 1GiB --node-down --rate 3000,4500,6000`, with phases of 3 to 4 s, in six clusters of one guest whose vCPUs waited 41 s of 199.
+Cells are p50/p99 in ms. The later build is c99e923d with the pacing of 0fa48504.
+
+| Build | About 90 MB/s | About 130 | About 180 |
+| --- | --- | --- | --- |
+| 8c19da7f | 1.9/5.2, 1.9/4.9, 2.0/5.1 | 2.3/6.8, 2.4/7.6, 2.5/8.6 | 2.7/13.2, 3.0/11.6, 2.6/10.6 |
+| Later | 2.7/9.3, 2.0/5.2, 2.0/4.4 | 3.7/18.8, 2.1/6.2, 2.5/7.1 | 3.1/10.8, 2.3/7.5, 2.9/12.5 |
+
+**These runs show no gain, and the target is missed.** With one node down, the p99 reaches 5 ms at about 90 MB/s, half of 965defd's healthy figure.
