@@ -88,3 +88,77 @@ The wait therefore remains *t*, and only its upper bound rises from 25 to 300 ms
 
 The check has every gateway open a new TLS connection to every node. All 35,400 started at once and in the same order, so each gateway had 600 handshakes in one queue with a timeout of 5 s. One overloaded gateway
 reported most nodes as unreachable, and the median machine's p99 had peaks of two to four times its usual value, at about the interval of the checks. The probes now start 5 ms apart, from a random node.
+
+## Second table: f9fac8a6
+
+The question is the same as for the first: where does the time go after the changes of the request path, the store and the position reports, against 965defd and the echo service on the same machines?
+
+These were a third set of 60 machines, with a round trip of 2.0 ms and 136 MB/s per stream, or 8.1 GB/s in all. That rate is no strict limit: the median machine's fill was slightly faster. Compare only within a table.
+
+| Phase | Result | Limit | 965defd | 50% / 90% / last machine | p50; p99, ms | Computing / sending / kernel / disk / steal / idle | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Start of 600 nodes | 7.9 s | 2.1 s | 8.0 s | 7.1 / 7.9 / 7.9 s | | 6 / 9 / 12 / 2 / 6 / 66 | No tail |
+| Attach 3,016 volumes | **8.6 s** | 1.4 s | 1.8 s | 6.7 / 7.7 / 8.6 s | | 6 / 5 / 7 / 1 / 5 / 75 | All waited for [an election](#the-leader-loses-its-term-when-all-gateways-attach) |
+| Fill, 111 GB in three copies | 89 s | 41 s | 84 s | 38.9 / 48.3 / 88.7 s | | 10 / 21 / 15 / 5 / 12 / 38 | Slower machine: 45% steal |
+| 0.5 GB/s | p99 71 ms | 16 | 36 | 71 / 124 / 514 ms | 11.3; 71 | 10 / 17 / 15 / 4 / 15 / 41 | Another, 58% |
+| 1 GB/s | p99 151 ms | 27 | 110 | 151 / 393 / 2,056 ms | 28.5; 151 | 16 / 25 / 21 / 4 / 15 / 23 | That one, 43% |
+| 2 GB/s | 1,695 MB/s | p99 145 ms at 1,237 MB/s | 1,822; 467 ms | 2.7 / 6.4 / 8.0 s | 655; 2,736 | 19 / 28 / 24 / 2 / 16 / 13 | That one, 21%. All are overloaded |
+| Peak, depth 64 | 1,361 MB/s | 2,006 | 1,793 | 279 / 512 / 709 ms | 65; 279 | 17 / 27 / 22 / 3 / 16 / 18 | A third, 44% |
+| 4 GB/s offered | 1,907 MB/s | | 2,013 | 4.1 / 5.2 / 6.5 s | 1,982; 4,112 | 20 / 28 / 23 / 2 / 15 / 13 | The controllers' machine, 37% |
+| Peak, a machine lost after 9 of 21 s | Longest write **1.7 s** | 1.4 s without a loss | 3.3 s | 266 / 369 / 668 ms | 61; 266 | 17 / 29 / 23 / 3 / 14 / 15 | The second, 34% |
+| Repair of its 5.5 GB, at 0.5 GB/s | 28.6 s | 0.7 s | 25.8 s | 25.5 / 27.7 / 28.6 s | 15.2; 101 | 13 / 20 / 17 / 5 / 14 / 33 | No tail. The leader paces replacements by the gateways' latency |
+| 1 GB/s, a rack without power for 8 s | Longest write 2.3 s | 1.0 and 3.0 s without it | | 176 / 463 / 1,163 ms | 33; 176 | 17 / 26 / 22 / 4 / 13 / 22 | A fourth, 53% |
+| 0.5 GB/s, rolling restart of three hosts | Longest write 1.4 s | 0.4 and 1.0 s without it | | 97 / 213 / 356 ms | 16.9; 97 | 11 / 19 / 15 / 4 / 17 / 34 | The controllers' machine, 39% |
+| Read back all data | 30 s | 14 s | 52 s | 14.9 / 24.8 / 29.6 s | | 6 / 16 / 11 / 0 / 12 / 54 | The fourth, 49% |
+
+No request failed, every read was right, and `fsck` found three copies of every block in all runs. A second run of f9fac8a6, after that of 965defd, met slower machines: 157 and 274 ms at 0.5 and 1 GB/s against the echo's 24 and 46,
+a peak of 1,365 MB/s against 1,657, and 14.5 s to attach.
+
+| Per request, at 0.5 GB/s; at the peak | Echo | 965defd | f9fac8a6 | 8c19da7f, on the first machines |
+| --- | --- | --- | --- | --- |
+| CPU time of all machines, ms | 3.4; 1.5 | 4.6; 2.6 | 5.8; 3.3 | 5.9; 2.9 |
+| Against 965defd on the same machines | | | 1.26x; 1.30x | 1.33x; 1.36x |
+| Packets | 13.1; 10.1 | 15.2; 13.2 | 19.4; 17.6 | 22.4; 17.8 |
+| Log syncs | | | 3.8; 2.4 | 4.9; 2.5 |
+| `StorePositions` calls | | 0 | 1.3; 1.5 | 1.2; 1.4 |
+| `ReportPosition` calls | | 0 | 0.24; 0.13 | 1.25; 0.4 |
+
+- **The position reports are gone from the profile, and the latency has not followed.** The peak is 0.68 and 0.82 of the echo's, and 0.76 of that of 965defd.
+- The longest write after a lost machine fell from 12 s to 1.7 s. That of 965defd fell from 15 s to 3.3 s too, so the machines explain much of it.
+- `maintenance check` refused nothing, but took 17 to 23 s per host, with ten dead nodes in the cluster. We did not separate the spacing of the probes from the timeouts for those nodes.
+
+### The leader loses its term when all gateways attach
+
+In all three runs since the first table's, the leader lost its term during the attachment. In the two runs of that table it did not, and the machines were faster. In each run, 232 gateway threads sent `FetchLatestState` within one second.
+The leader then used a whole core for 3 s, and its followers received 3 to 7 appends per second instead of about 20. By reading, each reply builds, encodes and signs the whole map, which would be 13 ms, and one `yield_now` between two replies
+is too little for Raft. No profile confirms that. The replies to nodes are already encoded once per revision, and these should be too. It was found too late for this version.
+
+## A slow disk and a lost machine
+
+Seven machines answer the last question: how long does a write of f9fac8a6 wait when one disk is limited to 20 MiB/s and another machine is lost?
+
+In one run each, the longest write took 2.7 s, and 3.3 s with 965defd. Every volume was saturated, so the target for light volumes was not tested. Both runs ended with three copies of every block.
+**The healthy peak of 64 KiB writes before the failures was 494 MB/s against 818.** f9fac8a6 ran first, on new disks. Nothing is forwarded among seven nodes, and the cause is not isolated.
+
+## 1,000 nodes on one machine
+
+A profiling build with forwarded positions ran `bench footprint --quota 64MiB --nodes 1000` on an idle machine with 32 cores, at 4,000 requests per second.
+
+| Data | Ready; attached | p50; p99, ms | CPU time per request | Machine |
+| --- | --- | --- | --- | --- |
+| tmpfs | 19 s; 16 s | 2.3; **6.9** | 4.4 ms | The idle cluster took 3.3 cores |
+| The one disk, two runs | | Not finished after 115 and 200 s | | 15,000 to 56,000 writes per second; in the second half, 28 to 62% of the time waiting for the disk |
+
+**The p99 of 6 s comes from the one disk that 1,000 logs share,** not from the protocol: no node can share a sync with another. The CPU time is not flat, though. With 150 nodes at the same rate per node it was 3.2 ms, and an idle node took 1.3 ms per second instead of 3.3.
+That growth is not isolated. The profile of 150 nodes is flat: a node writes 24 log frames per second for ten accepts, each after a wake-up with cold caches.
+
+## What stands in the way
+
+| Target | Obstacle | Measurement |
+| --- | --- | --- |
+| p99 within 1.5x of the echo; 0.9 of its peak | A write needs the slowest of three members, or six more synced calls. On machines that lose 10 to 60% of their time to the hypervisor, a quarter of the writes take those calls | 1.3 to 1.8 `StorePositions` per request. Nearly without them, the peak rose by 6% and the p99 at 0.5 GB/s tripled |
+| 2 GB/s without a queue | The machines: the echo service did not sustain it either | 1,237 and 858 MB/s, because its slowest machines fall behind. The tunnel and the kernel take half of all time |
+| The long tails | Slower machines with an equal share of the load | The last machine of nearly every phase had 34 to 63% steal |
+| Twice the CPU time of six nodes | Wake-ups with cold caches. Commit marks, witness reports and digest comparisons each add one to a node with four requests per second | 4.4 ms, against 0.8 for an earlier build on six nodes |
+
+Machines of 8 cores were not tried.

@@ -10,7 +10,7 @@ Stalls of seconds with 1,000 nodes and on a large node; a request of 77 s; gatew
 
 | Report | Result | Test |
 | --- | --- | --- |
-| A write p99 of 5.9 s with 1,000 nodes | Slowness. Not run again: it takes 32 GB and an idle machine | None |
+| A write p99 of 5.9 s with 1,000 nodes | [Their one shared disk](../studio-time.md#1000-nodes-on-one-machine): 7 ms on tmpfs | None |
 | Stalls on a node with 60 million copies | Slowness. Not run again: it takes 35 GB and an idle machine | The store's `large_table` covers the simulated cause |
 | Gateway memory | No growth: 240 connections to 24 volumes sent reads and writes of 256 KiB without a limit for 96 s, and 12 samples were 664 to 674 MiB (debug build of b1461b5, busy machine). The earlier 3 GiB was [the cache and the allocator](../waits-behind-slow-members.md#a-gateways-memory-at-tenfold-overload). [Block status requests](block-status-exhausts-memory.md) were another cause, and are fixed | None |
 | QEMU did not reconnect over TCP | Not reproduced: none of 133,327 connections stayed half-open over 280 kills of a gateway that was accepting them | None |
