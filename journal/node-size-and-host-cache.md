@@ -104,11 +104,33 @@ One node down, at a fixed rate:
 | 9ac74b2a | 2 | 180 | 3.18 | 12.9 | 20 | 32.5 | 14.3 | 9.1 | 1.43 | 3.56 | 390 | 18,054 |
 | 9ac74b2a | 3 | 179 | 2.70 | 9.5 | 15 | 30.3 | 13.0 | 9.6 | 1.66 | 3.58 | 399 | 17,923 |
 
-## Conclusions
+### Conclusions for 9ac74b2a
 
 - **The main figure is lower:** by 43%, 30% and 10% in the three rounds, and by 29% in the median. The ranges overlap, so the size of the loss is uncertain.
   Each search's costs are at its own rate, and a lower rate costs more per GB in both commits.
 - **With one node down, a write costs more.** The medians rose by 100% for the p50, 137% for the p99, 25% for the CPU time per GB and 26% for the disk requests. None of these ranges overlap.
   Only one run, of 965defd, kept a p99 of 5 ms, so the other five are latencies at a fixed rate and not valid main figures.
 - Saturation shows no change: the ranges overlap.
-- Commits after 9ac74b2a were not measured in this series.
+
+## 965defd against 83224714, with 1 GiB
+
+83224714 [paces large writes](paced-writes.md) and keeps nodes [off the CPU of the disk's interrupt](write-trace.md#the-node-that-pauses). The search is the first command above, with the load generator of 83224714,
+in a fresh guest and without a warm-up run. Each round ran 965defd first. All six searches met the target and repaired no block, and no run was discarded.
+
+| Commit | Round | MB/s | p50 | p99 | Large writes' p99 | CPU, s/GB | Of which gateways | Requests | Disk bytes per byte | Saturation, MB/s | Missed blocks | p99.9 | Maximum | Reads' p99 | Whole command, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 965defd | 1 | 261 | 1.49 | 4.6 | 10.4 | 21.9 | 9.5 | 7.4 | 4.10 | 440 | 1 | 6.7 | 13 | 3.9 | 68 |
+| 965defd | 2 | 227 | 1.50 | 4.9 | 11.1 | 23.6 | 10.1 | 7.9 | 4.14 | 473 | 7 | 7.5 | 15 | 3.9 | 97 |
+| 965defd | 3 | 192 | 1.42 | 4.6 | 10.8 | 25.2 | 10.8 | 8.7 | 4.15 | 439 | 3 | 7.0 | 16 | 3.9 | 136 |
+| 83224714 | 1 | 304 | 1.87 | 4.5 | 25.0 | 21.2 | 9.4 | 7.3 | 3.91 | 427 | 0 | 6.7 | 16 | 3.1 | 97 |
+| 83224714 | 2 | 224 | 1.78 | 4.3 | 24.4 | 24.3 | 10.5 | 8.6 | 3.94 | 359 | 0 | 7.7 | 22 | 3.1 | 158 |
+| 83224714 | 3 | 282 | 1.86 | 4.7 | 25.2 | 21.9 | 9.7 | 7.5 | 3.92 | 400 | 0 | 7.4 | 17 | 3.0 | 100 |
+
+### Conclusions for 83224714
+
+- **The main figure's median is 24% higher**, and the rounds differ by +17%, -1% and +47%. The ranges overlap, and the gain of 55 MB/s is less than 965defd's own range of 68, so three rounds do not establish it.
+- **Large writes have 2.3 times the p99**, and twice the p50: 6.6 to 7.0 against 3.5 to 3.6. The p50 of small writes is 25% higher, and 19% in the round with equal rates.
+- **Saturation is 9% lower**, and lower in every run than in any of 965defd. We did not examine the cause.
+- The disk writes 5% fewer bytes, and the p99 of reads is 22% lower. Neither pair of ranges overlaps.
+- 965defd's own median was 174 in the previous series and 227 in this one, so figures of different series are not comparable.
+- Not measured in this series: nodes of 2 GiB, and one node down.
