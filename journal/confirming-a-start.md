@@ -104,6 +104,17 @@ On three hosts, a write with two votes exists only on A and B until C receives i
 
 The argument does not cover a third member that answers. An independent model-run review found that the two remaining cases of that kind are avoidable, so they are [a known issue](review-of-adoption-and-pacing.md#the-adoption).
 
+### Completing the adoption
+
+[`complete-adoption.patch`](../experiments/complete-adoption.patch) fixes both cases, and is not applied. The journal keeps the fences of the first unconfirmed start and the partners that have counted since, so a restart adopts from the others under those fences.
+A pending record can take a slot that R15 retains, after suspending the partner's limit as a reader does; a replicated one needs no payload. While the store refuses a listed record, that partner does not count and witnesses confirm nothing.
+No code on a write's path changes. A full node starts and adopts from its retained slots; with those exhausted too, it runs without voting and repeats the listing. By reading, an unreplicated pending record whose listed copy is damaged is still skipped.
+
+- **Tested:** The expected-failure test and two new tests without space failed before the fix. With it, all 172 simulated membership tests pass, four of them new, and so do the random schedules 0 to 599 and 3000000000 to 3000000099.
+  The new tests exhaust the slots by holding reservations, not by writing. The tests of a counted partner's fence and of a replicated record were never seen to fail.
+- **Not tested:** The six new mutants were not run; only their anchors were checked. Neither were clippy, any other test target, real processes, an upgrade, a full record table or filesystem, or the journal's growth with many volumes.
+  `journal.schema` was edited by hand, so run `scripts/update-goldens`. Nothing was timed, and the patch has had no independent review. A build without it refuses a journal that it has written after a reboot.
+
 ## Seed 340058282
 
 It was reported as "a removed and restored node lacks a record", possibly an error of the check. Its trace shows the old rule's ordinary failure:
