@@ -130,7 +130,7 @@ in a fresh guest and without a warm-up run. Each round ran 965defd first. All si
 
 - **The main figure's median is 24% higher**, and the rounds differ by +17%, -1% and +47%. The ranges overlap, and the gain of 55 MB/s is less than 965defd's own range of 68, so three rounds do not establish it.
 - **Large writes have 2.3 times the p99**, and twice the p50: 6.6 to 7.0 against 3.5 to 3.6. The p50 of small writes is 25% higher, and 19% in the round with equal rates.
-- **Saturation is 9% lower**, and lower in every run than in any of 965defd. We did not examine the cause.
+- **Saturation is 9% lower**, and lower in every run than in any of 965defd. In [one closed-loop trial](write-trace.md#the-trace-after-pacing), pacing cost 5% at the greatest depth; we did not examine the rest.
 - The disk writes 5% fewer bytes, and the p99 of reads is 22% lower. Neither pair of ranges overlaps.
 - 965defd's own median was 174 in the previous series and 227 in this one, so figures of different series are not comparable.
 - Not measured in this series: nodes of 2 GiB, and one node down.

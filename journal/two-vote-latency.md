@@ -76,3 +76,5 @@ Cells are p50/p99 in ms. The later build is c99e923d with the pacing of 0fa48504
 | Later | 2.7/9.3, 2.0/5.2, 2.0/4.4 | 3.7/18.8, 2.1/6.2, 2.5/7.1 | 3.1/10.8, 2.3/7.5, 2.9/12.5 |
 
 **These runs show no gain, and the target is missed.** With one node down, the p99 reaches 5 ms at about 90 MB/s, half of 965defd's healthy figure.
+
+[A later trace](write-trace.md#the-trace-after-pacing) of e82d323a alternated the variants within one cluster. At 180 MB/s, the p99 was 6.9 ms with pacing and 8.4 without, which still misses the target.

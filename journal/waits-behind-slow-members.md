@@ -48,6 +48,25 @@ These runs do not separate the chosen rules from the noise. Each gateway thread 
 - **A first pause or a kill adds almost nothing.** In `bench overload node-failure`, the longest write took 37 and 41 ms while healthy, 43 and 40 with a node paused, and 35 and 43 with it killed.
   128 requests in flight at about 9,000 per second give a mean of 14 ms, so the target of 25 ms needs a higher throughput.
 
+## All scenarios, before and with pacing
+
+`qblock bench overload SCENARIO --quota 1GiB`, with phases of 2 to 3 s, in two separate guests. The later series is a profiling build of an intermediate commit, whose ID we did not record.
+It has [pacing](paced-writes.md), but not [the nodes' CPU affinity](write-trace.md#the-node-that-pauses) of e82d323a. A comma separates two runs.
+
+| Scenario | Measure | 136a0667 with tracing | With pacing |
+| --- | --- | --- | --- |
+| `large-writer` | Light p99 on the same; another gateway, ms | 4.6; 4.7 | 4.6; 3.8 |
+| | The writer alone, MB/s; its shares | 737; 59%; 55% | 793; 55%; 55% |
+| `node-failure` | Longest write while healthy, ms | 37 | 41, 32 |
+| | Killed; paused; paused with the controllers | 35; 43; 42 | 36, 34; 44, 42; 39, 50 |
+| `slow-and-silent` | Longest light write; light p99, ms | 385; 354 | 391, 393; 371, 299 |
+| | Longest heavy write, ms; heavy MB/s | 8,028; 99 | 2,998, 3,604; 91, 100 |
+| `excess-load` | Share of the peak: mixed; writes of 256 KiB | 93%; 98% | **80%**; 95% |
+| | Gateway memory, MiB | 2,941 | 3,076 |
+
+**The mixed load missed its target of 90%** in the later series, against a peak of 15,671 requests per second. That is one run with phases of 3 s; we neither repeated it nor examined the cause.
+Reads of 1 MiB reached 136% of their measured peak, so that peak was not their limit.
+
 ## A gateway's memory at tenfold overload
 
 A temporary counter in the allocator followed `bench overload excess-load` with nodes of 512 MiB, on a busy machine.

@@ -91,6 +91,52 @@ The product with both (e82d323a, before its last rebase), without the trace. It 
 
 The fixed rates show that 298 MB/s is a good run, and not the usual one.
 
+## The trace after pacing
+
+A profiling build of the intermediate commit e82d323a, with the trace and a switch that disables pacing, in another guest. Each table or row is from one cluster.
+The first repeats [the first trace](#the-stages), in mean µs, with two phases of 4 s at each rate.
+
+| Stage | 180 MB/s: typical | Slow | 300 MB/s: typical | Slow |
+| --- | --- | --- | --- | --- |
+| Load generator | 95 | 220 | 102 | 217 |
+| NBD socket, to the gateway's device | 103 | 251 | 113 | 203 |
+| Admission and block lock | 5 | 154 | 6 | 524 |
+| Plan and checksums | 30 | 47 | 28 | 28 |
+| Flow window | 1 | 1 | 1 | 0 |
+| Send queue | 64 | 143 | 60 | 104 |
+| Cipher, socket and the wait for the node's thread | 143 | 285 | 184 | 259 |
+| Log space | 2 | 2 | 2 | 2 |
+| Key lock, admission and the store's mutation | 10 | 11 | 9 | 10 |
+| Write of a whole block | 0 | 97 | 1 | 133 |
+| Wait for a frame | 252 | 411 | 343 | 452 |
+| **Write and flush of the frame** | 545 | **955** | 805 | **2,059** |
+| Earlier frames and the vote queue | 30 | 39 | 35 | 92 |
+| Reply to the gateway | 132 | 296 | 155 | 307 |
+| Certificate | 26 | 81 | 28 | 66 |
+| NBD reply | 98 | 242 | 120 | 279 |
+| p50 and p99, ms | 1.54 | 3.2 | 2.00 | 4.7 |
+| p99 without the wait for the third vote, ms | | 2.8 | | 4.2 |
+| p99 of large writes, ms | | 22 | | 25 |
+
+The slow writes' wait for the node's thread fell from 1.3 and 1.9 ms to 0.3, with 0.2 preemptions instead of 4 to 5. The wait for log space is gone.
+At 300 MB/s, the frame and the wait for it are half of a slow write. The hosts differ, so only the next tables isolate pacing.
+
+| Variants alternating every 310 ms | Paced: p50/p90/p99, ms | p99 of large writes | Not paced: p50/p90/p99 | p99 of large writes |
+| --- | --- | --- | --- | --- |
+| 300 MB/s, 16 s | 2.23/3.44/5.45 | 27 | 2.28/4.49/8.92 | 19 |
+| 180 MB/s with one node down, 14 s | 2.76/4.40/6.94 | 26 | 2.81/4.65/8.42 | 16 |
+
+The closed loop is `bench load` with 40 volumes of 16 MiB on six gateways, in runs of 2 s in the order paced, not, not, paced.
+
+| `--depth` | Paced: MB/s | p99 of small writes, ms | Not paced: MB/s | p99 of small writes |
+| --- | --- | --- | --- | --- |
+| 4 | 84, 89 | 2.8, 2.2 | 95, 92 | 2.7, 2.8 |
+| 16 | 257, 270 | 3.6, 3.1 | 274, 286 | 4.2, 3.8 |
+| 64 | 523, 528 | 9.1, 8.6 | 519, 529 | 9.3, 9.6 |
+| 256 | 563, 576 | 45, 43 | 601, 602 | 38, 38 |
+
+**In a closed loop, pacing costs 5 to 7% of the throughput at three of the four depths.** That includes depth 256, where the latency rule should disable it and the p99 is also higher. We did not examine why.
+
 ## What did not help
 
 | Guess | Result |
