@@ -1,6 +1,6 @@
 # Review of the adoption, forwarded positions and paced writes
 
-An independent model-run review tried to refute the changes to the protocol, the store and the transport since 8c19da7f. It worked by reading, and ran only the two tests named below.
+An independent model-run review tried to refute the changes to the protocol, the store and the transport since 8c19da7f. It worked by reading, confirmed one find in the simulator, and then recorded requests during faults.
 
 ## The adoption
 
@@ -45,3 +45,22 @@ Every changed test is as strict as its predecessor, or stricter. One was deleted
 | A light volume's burst beside a slow disk has only a unit test | Its simulated test passed under the mutant |
 
 One mutant of R1 became two guards. The check of R20 now counts a vote that it had dropped, and still requires that vote's message.
+
+## Recorded requests during faults
+
+These runs used a debug build of 2508f8bd on tmpfs, beside the CI run, once each. None broke a promise. Each checks reads and snapshots against the history, permits an error only with its documented cause, and ends with `fsck`.
+The runs marked *large* used a modified copy of `recorded_operations.py`: it adds requests of up to 1 MiB, and reboots of two, three or all nodes, half of them with a gateway.
+
+| Run | Nodes | Duration | Extent | Longest request |
+| --- | --- | --- | --- | --- |
+| `qblock-faults --faults reboots`, six racks | 18 | 142 s | 39,228 writes and 200,360 reads; a power loss with a dead rack, and a restore; 37 `ENOSPC` | 25 s |
+| `qblock-faults` | 7 | 89 s | 5,920 writes and 51,363 reads; 4 `ENOSPC` | 18 s |
+| `qblock-faults --faults disks` | 7 | 73 s | 8,233 writes and 19 power losses of nodes, at only 35% of the quotas | 10 s |
+| Reboots, large | 16 | 107 s | 70,000 writes and 111 reboots of nodes | 5 s |
+| The same, with every second node on 8c19da7f; twice | 16 | 70 and 59 s | The cluster did not fill | 5 s |
+| `reloads`, large | 5 | 72 s | 74 reloads | 7 s |
+| `mixed` | 5 | 78 s | 10 `ENOSPC` | 10 s |
+| `leaderless` and `growth`, large | 5 to 7 | 46 and 39 s | | 6 s |
+
+The first run with two builds ended 10 s after a reboot, with 8 blocks that lacked a copy. The second was to wait for repair, and had none at its first check. The longest requests were not traced.
+The runs did not count paced writes or adopted records.
