@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from harness.processes import run_command
+from harness.processes import run_command, wait_until
 from harness.qblock_cluster import DEFAULT_PROGRAM, QblockCluster
 
 MIB = 1 << 20
@@ -60,19 +60,32 @@ def measure_streams(options: argparse.Namespace) -> None:
         cluster.create_volume("disk", size_mib * MIB)
         write_data(cluster, "disk", 0, size_mib)
         cluster.run("snapshot", "create", "disk@a")
+        export, send = "volume export disk@a -", "snapshot send disk@a"
+        measure_command(cluster, export, target=image)
+        measure_command(cluster, send, target=stream)
+        os.sync()
         commands = [
-            ("volume export disk@a -", os.devnull, image),
-            ("snapshot send disk@a", os.devnull, stream),
-            (f"volume import copy {image}", os.devnull, os.devnull),
-            ("snapshot receive copy", stream, os.devnull),
+            (export, os.devnull),
+            (send, os.devnull),
+            (f"volume import copy {image}", os.devnull),
+            ("snapshot receive copy", stream),
         ]
-        for arguments, source, target in commands * RUN_COUNT:
-            seconds, memory_mib = measure_command(cluster, arguments, source, target)
-            print(f"{arguments.split()[1]}: {size_mib / seconds:.0f} MiB/s, {memory_mib:.0f} MiB")
-            if "copy" in arguments.split():
-                run_command("sh", "-c", '"$0" volume export copy - --cluster "$1" | cmp - "$2"',
-                            cluster.program, cluster.directory, image)  # fmt: skip
+        results: dict[str, list[tuple[float, float]]] = {arguments: [] for arguments, _ in commands}
+        # The first round extends the nodes' files, so it only verifies the copies.
+        for round_index in range(1 + options.rounds):
+            for arguments, source in commands:
+                results[arguments].append(measure_command(cluster, arguments, source))
+                if "copy" not in arguments.split():
+                    continue
+                if round_index == 0:
+                    run_command("sh", "-c", '"$0" volume export copy - --cluster "$1" | cmp - "$2"',
+                                cluster.program, cluster.directory, image)  # fmt: skip
                 cluster.run("volume", "delete", "copy", "--yes")
+                wait_until(lambda: cluster.fetch_report("status")["stored_bytes"] <= size_mib * MIB)
+        for arguments, (_, *runs) in results.items():
+            rates = [round(size_mib / seconds) for seconds, _ in runs]
+            peak_mib = max(memory_mib for _, memory_mib in runs)
+            print(f"{arguments.split()[1]}: {rates} MiB/s, at most {peak_mib:.0f} MiB")
 
 
 def measure_increments(options: argparse.Namespace) -> None:
@@ -166,6 +179,7 @@ def main() -> None:
     add("--program", type=Path, default=DEFAULT_PROGRAM)
     add("--directory", type=Path, default=Path("/var/tmp"), help="parent of the clusters")
     add("--size-mib", type=int, default=512, help="data in the volume of a stream")
+    add("--rounds", type=int, default=RUN_COUNT, help="measured runs of each stream command")
     add("--busy-count", type=int, default=100, help="volumes with load, of the 3,000")
     add("--rate", type=int, default=2000, help="requests per second of the load")
     add("--period", type=int, default=60, help="seconds in the schedule's period and in each run")

@@ -27,6 +27,9 @@ def create_parser() -> argparse.ArgumentParser:
     add("--iops", type=int, default=2000, help="4 KiB writes per second of all volumes")
     add("--reloads", type=int, default=20)
     add("--cache-mib", type=int, default=0, help="snapshot data to read before each reload")
+    add("--groups", type=int, default=384, help="placement groups of the cluster")
+    snapshots_help = "snapshots of each of 3,000 further volumes; needs the example catalog_load"
+    add("--snapshots", type=int, default=0, help=snapshots_help)
     return parser
 
 
@@ -76,6 +79,10 @@ def run_measurements(cluster: QblockCluster, options: argparse.Namespace) -> Non
     names = [f"disk-{index}" for index in range(max(options.volumes))]
     for name in names:
         cluster.create_volume(name, VOLUME_BYTES)
+    if options.snapshots:
+        loader = (options.program.parent / "examples/catalog_load", cluster.directory)
+        run_command(*loader, "create", 3000, 0, 1)
+        run_command(*loader, "snapshot", 3000, 0, options.snapshots)
     if options.cache_mib:
         cluster.create_volume("image", options.cache_mib << 20)
         run_command(*create_fio_command([cluster.get_uri("image")], "--rw=write", "--bs=1M"))
@@ -91,9 +98,10 @@ def run_measurements(cluster: QblockCluster, options: argparse.Namespace) -> Non
 
 def main() -> None:
     options = create_parser().parse_args()
+    layout, group_option = Layout(node_bytes=3 << 30), f"--groups={options.groups}"
     with (
         tempfile.TemporaryDirectory(dir=options.directory) as directory,
-        start_qblock(options.program, Path(directory), Layout(node_bytes=3 << 30)) as cluster,
+        start_qblock(options.program, Path(directory), layout, group_option) as cluster,
     ):
         run_measurements(cluster, options)
 

@@ -23,7 +23,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [reads-without-witnesses](reads-without-witnesses.md): What a read may do while the witnesses are unreachable.
 - [positions-on-leader](positions-on-leader.md): The controllers store a position that silent witnesses cannot.
 - [unchanged-blocks](unchanged-blocks.md): How a discard that sends no accept survives a restore.
-- [outcome-of-a-change](outcome-of-a-change.md): Which abort of a replica set change needs no witnesses, and the window in which reads wait.
+- [outcome-of-a-change](outcome-of-a-change.md): Which outcomes of a replica set change need no witnesses, and the window in which reads wait.
 - [confirming-a-start](confirming-a-start.md): When a restarted or rebooted node may vote (R9).
 - [rollback-witnesses](rollback-witnesses.md): A timed wait for gateways and partners that hold a node's position. **Replaced** by [confirming-a-start](confirming-a-start.md) and [certificates](certificates.md).
 - [losses](losses.md): Doubtful blocks give `EIO` after a group's rebuild (R21).
@@ -46,6 +46,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 ## Space
 
 - [credits](credits.md): Slots that a node reserves for gateways in advance (R2).
+- [lasting-reservations](lasting-reservations.md): Why no timeout or restart ends a reservation (R2).
 - [waiting-for-space](waiting-for-space.md): Fairness among writes that wait for space; a full record table. **Partly replaced:** space for overwrites after a snapshot's deletion, by [layer-overwrites](layer-overwrites.md).
 - [write-back-space](write-back-space.md): Space for a reader's write-back on a full node. **Replaced** by [pending-limits](pending-limits.md).
 - [pending-limits](pending-limits.md): Limits on a partner's unreplicated versions (R15).
@@ -118,8 +119,12 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [write-path](write-path.md): The node's write path and its roofline.
 - [write-latency](write-latency.md): Where a write's time goes, and huge pages.
 - [write-trace](write-trace.md): The stages of a healthy write, typical and slowest, and what delays single nodes.
+- [deferred-write-back](deferred-write-back.md): The tail near saturation, write-back that waits for a congested disk, and the attempts that failed.
 - [disk-tail](disk-tail.md): The disk's share of the p99, and scheduling changes that did not help.
-- [disk-time](disk-time.md): The device's limits, the product's share of them, and a log that was half its size.
+- [disk-time](disk-time.md): The device's limits, the product's share of them, and a log that was half its size. **Partly replaced:** the rule for a lone block, by [depth-one](depth-one.md).
+- [write-back-requests](write-back-requests.md): A model of designs with fewer write-back requests, none of which was built.
+- [first-writes](first-writes.md): Short first writes to slots, against the stalls of a host's page cache, and their cost to an import.
+- [depth-one](depth-one.md): The stages of a lone write, polling that paused, and a block that follows its frame.
 - [disk-bytes-and-passes](disk-bytes-and-passes.md): A `stat` that cost each frame a pass, cheaper proofs, further layouts, and nodes of 2 GiB.
 - [cpu-and-wake-ups](cpu-and-wake-ups.md): The first CPU profiles, wake-ups and the read path.
 - [copies-and-polling](copies-and-polling.md): Memory copies, page faults and busy polling.
@@ -129,8 +134,10 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [one-volume-on-several-cores](one-volume-on-several-cores.md): Further threads for the copies and ciphers of one reading volume.
 - [transport-costs](transport-costs.md): Faster page checksums, when the network thread pays, and why fewer copies and allocations did not.
 - [where-the-cpu-time-goes](where-the-cpu-time-goes.md): The CPU time of a write by stage, and why the node stays one thread.
+- [closed-loop-writes](closed-loop-writes.md): Why large writes, imports and 4 KiB writes were slower than in 0.2.0, and the release profile.
 - [paced-writes](paced-writes.md): Sending large writes in parts, and why that first showed no gain.
 - [third-vote](third-vote.md): How long a write waits for its third vote, and the round that replaces it.
+- [witness-round](witness-round.md): What certificates cost on separate machines, and the wait and witnesses by each host's latency.
 - [two-vote-latency](two-vote-latency.md): Why a write with two votes needs two syncs in series, and what each costs.
 - [node-footprint](node-footprint.md): CPU time and memory of a lightly loaded node.
 
@@ -139,6 +146,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [baseline](baseline.md): The first working commit, and the gains since.
 - [results-of-0.1](results-of-0.1.md): Release 0.1.0 against its targets and Ceph.
 - [results-of-0.2](results-of-0.2.md): Release 0.2.0 against 0.1.0.
+- [results-of-0.3](results-of-0.3.md): Release 0.3.0 against 0.2.0 and Ceph.
 - [cost-of-fixes](cost-of-fixes.md): What the witness file's sync before each vote and the gateways' witness tables cost. **Partly replaced:** both mechanisms, by [certificates](certificates.md).
 - [cost-of-certificates](cost-of-certificates.md): Latency, CPU time and disk requests with certificates, against 0.2.0.
 - [node-size-and-host-cache](node-size-and-host-cache.md): Why the benchmark's nodes have 1 GiB, when the host's cache stalls the disk, and the main figure against 0.2.0 at that size.
@@ -153,6 +161,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [simulator](simulator.md): Running the production code on a virtual clock; the history checker.
 - [simulated-guests](simulated-guests.md): Simulating the gateway, its guests and Raft; named guards.
 - [simulator-findings](simulator-findings.md): The defects that the simulator has found.
+- [release-checks](release-checks.md): The schedules, upgrades, earlier examples and installations that checked 0.3.0.
 - [mutation-checks](mutation-checks.md): Showing that the tests detect a missing rule. **Partly replaced:** many text anchors, by the guards of [simulated-guests](simulated-guests.md).
 - [wire-fuzzing](wire-fuzzing.md): Golden tests and fuzzing of the wire format.
 - [fault-testing](fault-testing.md): Faults on real processes, and the first audit.
@@ -173,4 +182,6 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [review-of-final-test-changes](review-of-final-test-changes.md): The test changes between 9041da57 and 408f3343.
 - [review-of-load-independent-tests](review-of-load-independent-tests.md): The changes that made tests independent of load.
 - [review-of-0.3-test-changes](review-of-0.3-test-changes.md): The test changes and the upgrade of 0.3.0.
+- [review-of-0.3](review-of-0.3.md): Attempts to refute the last protocol changes and the impossibility arguments of 0.3.0.
 - [review-of-adoption-and-pacing](review-of-adoption-and-pacing.md): Attempts to refute the changes since 8c19da7f, and their changed tests.
+- [review-of-release-test-changes](review-of-release-test-changes.md): The last test changes before 0.3.0.

@@ -31,11 +31,14 @@ An `Idempotency-Key` would last for only 16,384 commands. A `PUT` compares the e
 | `xargs -P16 curl`, three runs | 58 to 66 | 28.9, 33.8, 32.7 s | 2.6 s | 16.3, 17.1, 8.6 s |
 | One request at a time, two runs | 34; 133 | 72 s; 128 s | 2.2 s | 16.9 s; 17.6 s |
 
-The last row misses the target of 60 s. It was not measured with a release build or on an idle machine. The first guess was the syncs, but at a load of 100 a request took a median of 25 to 29 ms on a disk and 21 to 22 ms on tmpfs.
+The last row misses the target of 60 s. A profiling build on an otherwise idle guest of a noisy host, with a real disk, took 45.5 s and 57.4 s (`benchmarks/api_clones.py`, before the audit lines were replicated). The executable of 0.3.0 took 50.6 s on an idle guest, of which 18.4 s were in requests, and 91.8 s beside the test suite; each ran once.
+Most of that is `curl`: on the busy machine it took 12 ms to start and fail without a server, which is 36 s for 3,000. With the replicated lines, a creation there took 19 ms in all, and a repeated request 14 ms. Nothing was changed for speed.
+
+In the debug build, the first guess was the syncs, but at a load of 100 a request took a median of 25 to 29 ms on a disk and 21 to 22 ms on tmpfs.
 It waits for no timer. `strace` showed 2 to 7 ms for the latest state, 11 to 21 ms for the commit with its two syncs, 1 to 8 ms for the nodes, and 15 to 25 ms between two runs of `curl`.
 For each request the leader ran for 12 ms and waited 12 to 17 ms for a core. A debug build does not optimize the controller, and its busiest functions were openraft's assertions.
 
-Schemathesis found whole numbers written as `512.0`, an absent body, a schedule's shorter name limit, and values above `int64`. It also takes each 412 for an invented `If-Match` as a fault, which `scripts/check-api` permits. The last run passed 3,466 cases.
+Schemathesis found whole numbers written as `512.0`, an absent body, a schedule's shorter name limit, and values above `int64`. It also takes each 412 for an invented `If-Match` as a fault, which `scripts/check-api` permits. The last run passed 3,889 cases.
 
 ## The libvirt hook
 
@@ -59,7 +62,19 @@ An independent model-run test found these faults. Each has a test that failed be
 | An operator saw another pool's name in an error, and six commands did not report their denial as one | |
 
 Ten clients then created and deleted volumes with `If-Match` while the leader was killed 15 times. Each of 26 volumes was deleted once, and all 1,285 clones were listed.
-One of those clones had no audit line. That remains open: a reply that awaits the line would need a timeout for a blocked log, and a line from every controller would triple the trail.
+One of those clones had no audit line, because another thread wrote the log after the reply.
+
+## Audit lines across a leader's failure
+
+| Option | Result |
+| --- | --- |
+| The reply awaits the line | Rejected. A blocked log would stop every command, or after a timeout lose the line again. A leader that fails between the commit and the line loses it too, unless the client repeats the request |
+| Every controller writes every line | Rejected. It triples the trail, and a replay after a restart would repeat old lines |
+| The command's Raft entry has its line, and a later entry removes it once a leader's `write` has returned | Chosen. A command needs no further sync, and the removal is at most one entry for each tick. The leader's list of recently logged requests became unnecessary, since a result is recorded once |
+
+An event that is no command, such as a denial or an export, gets an entry of its own before the reply. If that commit fails, or the line exceeds 16 KiB, the leader only logs it.
+The simulator has no audit output, so it creates no such entries. Only a unit test and real processes test them.
+In two runs of 500 clones with a killed leader, every clone had a line, and 4 and 7 lines were repeated.
 
 ## Encryption
 

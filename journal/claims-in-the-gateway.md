@@ -46,3 +46,5 @@ as long as its client does. QEMU always asks first, so a guest needs `open-timeo
 
 In the simulator, 20 concurrent takeovers on 48 nodes with one group unavailable take 2.04 s, which is W8's timeout, and send 98 pushes in all. The same test with 600 nodes
 did not finish within 4 minutes of real time, so that size is not measured.
+
+A later run of `guest_start.py` with a debug build, at a load average of 130, took at most 16.4 s by bare name and 32.8 s by ID. With the executable of 0.3.0, at a load average of 22 to 68, one run took at most 7.8 s and 3.9 s.

@@ -32,6 +32,7 @@ The rules were model-checked for one key of one group with fixed members. Buildi
 | A restored map lacks groups | The image predates the first map. "All partners have replied" holds for no partner, and the node then votes with the member that missed a write | No confirmation by partners without a map |
 | The same, for a join | The image predates the join | Both remaining members store the joining node's position before the activation, and every start needs one partner per group |
 | A remaining member returns to the epoch before a change | B is restored, is confirmed by A and C, and decides a write with the leaving C. D has already listed B | After the epoch, and before the last listing, A and B store their positions on each other and on D. D carries them, so A need not reach B |
+| A remaining member returns to an undecided change, which [a review](review-of-0.3.md#a-restore-to-an-undecided-change) found | B acknowledges a write with D, is restored to before the activation, and is confirmed by A and C | It also needs D |
 | A rebuild of the controllers finds an old witness list | Its witnesses still have reports under it | A list counts only if it was set since the last rebuild |
 | A deposed leader | Its list is old | It checks its majority before it answers an unconfirmed node |
 | Confirming a stopped node in its journal, for `cluster restore` | An image of that journal would confirm itself later | The command writes the runtime position |
@@ -102,18 +103,44 @@ That leaves two designs: a second sync in series before each acknowledgement, or
 
 On three hosts, a write with two votes exists only on A and B until C receives it. Nothing can detect their joint restore then, short of storing positions on the controllers for each such write.
 
-The argument does not cover a third member that answers. An independent model-run review found that the two remaining cases of that kind are avoidable, so they are [a known issue](review-of-adoption-and-pacing.md#the-adoption).
+The argument does not cover a third member that answers. An independent model-run review found that the two remaining cases of that kind are avoidable, as [its report](review-of-adoption-and-pacing.md#the-adoption) shows. The next section fixes them.
 
 ### Completing the adoption
 
-[`complete-adoption.patch`](../experiments/complete-adoption.patch) fixes both cases, and is not applied. The journal keeps the fences of the first unconfirmed start and the partners that have counted since, so a restart adopts from the others under those fences.
-A pending record can take a slot that R15 retains, after suspending the partner's limit as a reader does; a replicated one needs no payload. While the store refuses a listed record, that partner does not count and witnesses confirm nothing.
-No code on a write's path changes. A full node starts and adopts from its retained slots; with those exhausted too, it runs without voting and repeats the listing. By reading, an unreplicated pending record whose listed copy is damaged is still skipped.
+| Case | Rule |
+| --- | --- |
+| A restart after a later fence | The journal keeps the fences of the first unconfirmed start and the partners that have counted since. A restart adopts from the others under those fences |
+| No slot for a pending record | It takes a slot that R15 retains, after suspending the partner's limit as a reader does. A replicated one needs no payload |
+| The store refuses a listed record all the same | That partner does not count, and witnesses confirm nothing. The node runs without voting, and repeats the listing |
+| The third member's highest version is damaged, and the acknowledged write is a pending version below it | The listing has every pending version of a key, and the node takes the highest that it can read |
 
-- **Tested:** The expected-failure test and two new tests without space failed before the fix. With it, all 172 simulated membership tests pass, four of them new, and so do the random schedules 0 to 599 and 3000000000 to 3000000099.
-  The new tests exhaust the slots by holding reservations, not by writing. The tests of a counted partner's fence and of a replicated record were never seen to fail.
-- **Not tested:** The six new mutants were not run; only their anchors were checked. Neither were clippy, any other test target, real processes, an upgrade, a full record table or filesystem, or the journal's growth with many volumes.
-  `journal.schema` was edited by hand, so run `scripts/update-goldens`. Nothing was timed, and the patch has had no independent review. A build without it refuses a journal that it has written after a reboot.
+No code on a write's path changes. The tests exhaust the slots by holding reservations, not by writing.
+
+An independent model-run review of the first three found the fourth case, in which an intact copy exists. It needs a second writer, because the next proposal of the same one contains the commit mark.
+These attempts failed to refute the rules:
+
+| Attempt | What prevents it |
+| --- | --- |
+| A crash keeps a counted partner without its adopted records | Journal and records share one log, in order |
+| An image from before a partner counted is restored, and the node adopts below a fence under which it has voted since | With two votes, the certificate exposes the restore. With three, the partner has voted under that fence too |
+| After a power loss, all members refuse each other's records for ever | R15 retains a slot and R16 a row for each, and an adoption is exempt from the limit on a key's pending versions |
+| A record without payload outranks an intact predecessor | Only a replicated one is stored so, as under R1 |
+
+### A damaged third copy
+
+The third member C lists a pending, unreplicated version and cannot supply its payload. A and B skip it, and R17 later gives it up. Compare two executions again:
+
+1. A and B lost power just before their syncs completed. C's sync completed, and its disk then damaged that payload. The write was not acknowledged, and the gateway has died.
+2. All three syncs completed, the write was acknowledged, and the gateway died before it sent a mark. A and B were restored from images, and C's disk damaged the payload.
+
+All nodes have the same bytes in both, unless one has synced something after the votes, which is the second sync above. So reads have the same result in both.
+In the first, the previous content is an acknowledged block, all three members are reachable, and only one disk has a fault. Promise 3 requires that content, and forbids `EIO` or a wait.
+In the second it is stale. The new content would be right in both, but no copy of it exists. A further copy, on C or elsewhere, only raises the number of damaged copies in the argument.
+
+A read error of C instead of a wrong checksum changes nothing, because A and B cannot tell whether it ends. It equals a silent third member.
+`reads_previous_version_after_two_reboots_if_only_copy_of_pending_version_is_damaged` runs the first execution.
+
+An independent model-run [review](review-of-0.3.md#a-damaged-third-copy) refuted this for a write of part of a block, whose pages can be intact beside a damaged one.
 
 ## Seed 340058282
 

@@ -61,7 +61,7 @@ of a sector; a multi-attach replica; a flattened replica; a killed `send`, which
 | 30 MiB | 31,458,229 | 0.14 to 0.19 | 0.18 |
 | 300 MiB | 314,579,417 | 0.37 to 0.49 | 0.65 |
 
-The listing scans the volume's index on all nodes at once. That time grows with the stored data, not with the change. The next table has ten sends each of a change of 3 MiB, on three
+The listing at first scanned the volume's index on all nodes at once. That time grew with the stored data, not with the change. The next table has ten sends each of a change of 3 MiB, on three
 nodes at a load of 85 to 100. To save memory, the volume had 512 MiB of data, and its other records were tombstones in further snapshots.
 
 | Records, and the data that they stand for | `send`, s | CPU time of all nodes for one `send`, including their idle work, s |
@@ -70,7 +70,7 @@ nodes at a load of 85 to 100. To save memory, the volume had 512 MiB of data, an
 | 81,920; 5 GiB | 0.24 to 0.47 | 0.067 |
 | 245,760; 15 GiB | 0.21 to 0.52 | 0.226 |
 
-That is linear, and extrapolates to 15 s of CPU time for a full 1 TiB, spread over the nodes. An index by layer would avoid it, but every write would have to maintain that index.
+That is linear, and extrapolates to 15 s of CPU time for a full 1 TiB, spread over the nodes. The [index by layer](#an-index-by-layer) has replaced that scan.
 
 `clones`: 200 clones of a 256 MiB image copied and stored 256 MiB, in 4.2 s. A cycle without changes took 5.2 s. A change of 3 MiB copied 3 MiB, in 7.5 s.
 
@@ -81,9 +81,53 @@ That is linear, and extrapolates to 15 s of CPU time for a full 1 TiB, spread ov
 | Without a schedule | 1,499 | 246 | 414 |
 | With it | 77 | 287 | 518 |
 
-The machine's load hides the effect on the p99. It needs an idle machine.
+The machine's load hid the effect on the p99; the [idle machine](#on-an-idle-machine) shows it.
 
 Four pairs of schedulers ran in turn, with clocks that were wrong by 3 s to 400 days, and were killed. Each of 20 volumes got one snapshot in every period. The one that was 400 days behind
 refused the certificates. With a period of 10 s and `--keep 3`, each of 200 volumes had three snapshots after a minute and a killed leader.
 
 The stream's reader passed 500,000 cases of each seeded property test, including frames with valid checksums and invalid fields. No coverage-guided fuzzer has run on it.
+
+## An index by layer
+
+A mirror cycle scanned the volume twice: for the listing, and in the sweep that follows the deletion of its base. The second scan had been overlooked.
+The first guess had been that every write would have to maintain an index by layer. Only the first entry of a stripe in a layer does, and that already updates the set of the volume's stripes.
+
+| Option | Result |
+| --- | --- |
+| Replace each volume's set of stripes by one set for each layer | Rejected by reasoning. It needs no further memory, but each page of 16 entries of a whole-volume scan would merge up to 365 sets |
+| A change bitmap in the gateway or the catalog | Rejected by reasoning. It would have to be durable before each write, and to survive a takeover |
+| A second set for each layer above 0, built at the start like the first | Chosen. It takes 6 to 12 bytes for each stripe of a layer, by the B-tree's layout. A volume without snapshots has none, and no format changes |
+
+A listing with a base visits the stripes of the layers that only one of the two chains has. A listing from a clone's parent visits the clone's own entries.
+
+A sweep uses the same sets. If a deleted snapshot read a record that the next one does not, the block differs between the two. The node therefore keeps each volume's snapshot layers from its last sweep
+in memory, and visits those differences and the layers that were started since. It still scans the whole volume in its first sweep after a start, a revert, a rebuild of the controllers or a refused drop.
+Storing the layers would enlarge the journal by the catalog's size again.
+
+A simulator test counts the entries that the nodes read in one cycle with a change of one block: 102, which is one stripe twice on each of three nodes.
+
+## On an idle machine
+
+Profiling builds, six nodes on one disk. The first run of `streams` wrote its output to that disk and measured its first round, on a noisy host: export 313 to 1,107 MiB/s, send 317 to 1,072, import 180 to 673,
+and receive 559 to 828. That compared the page cache and the growth of the nodes' files, so the benchmark now excludes both.
+
+| `streams --size-mib 2048 --rounds 5` | MiB/s in alternating runs | Peak memory, MiB |
+| --- | --- | --- |
+| `volume export` | 1,758, 2,007, 1,953, 1,936, 1,848 | 102 |
+| `snapshot send` | 1,872, 1,984, 1,971, 1,783, 1,937 | 96 |
+| `volume import` | 709, 773, 816, 763, 790 | 207 |
+| `snapshot receive` | 823, 828, 411, 734, 731 | 176 |
+
+The medians of `send` and `export` are equal. That of `receive` is 5% lower than that of `import`, within the spread of both. The run of 411 MiB/s was not diagnosed.
+
+`schedules --period 20` creates 150 snapshots per second and deletes the expired ones, which is 180 times the rate of an hourly schedule. No request and no scheduled command failed, and no volume's newest snapshot was older than 19 s.
+
+| ms, in alternating runs | Without a schedule | With it |
+| --- | --- | --- |
+| p50 of small writes | 1.26, 1.35, 1.30 | 1.46, 1.46, 1.45 |
+| p99 of small writes | 3.1, 3.2, 3.1 | 4.9, 5.2, 5.3 |
+| Slowest small write | 8.8, 17.7, 8.6 | 16.3, 21.1, 16.8 |
+| p99 of reads | 2.9, 3.0, 2.8 | 3.4, 3.7, 3.8 |
+
+The controllers sync to the nodes' disk here. Their share of the difference was not measured.

@@ -31,7 +31,7 @@ Only the check is outside the noise. Wrong guess: it must also lower the request
 
 ## Built, but not merged
 
-The last two ideas were [merged later](disk-time.md), and their patches are in 8c19da7f.
+The [first idea](depth-one.md) and the [last two](disk-time.md) were merged later, and their patches are in 8c19da7f.
 
 | Patch in `experiments/` | Idea | State |
 | --- | --- | --- |

@@ -77,7 +77,7 @@ Only the bytes and the requests of compaction are outside the noise. Faster fram
 | Variant | p50 | Bytes per byte |
 | --- | --- | --- |
 | A copy in the frame, beside the write to the slot | 1.09 | 6.5 |
-| The slot is written after the frame (`experiments/deferred-block-write.patch`) | 1.05 | 6.6 |
+| The slot is written after the frame ([merged later](depth-one.md)) | 1.05 | 6.6 |
 | No copy: the block, a sync, the frame, a sync | **0.98** | 3.2 |
 
 **Wrong guess:** one sync must beat two. This device's flush costs no more than the copy does. A frame now holds a copy only if the previous frame took at least 0.5 ms, which is

@@ -121,3 +121,68 @@ The busiest machine used a third of its CPU, so this is not the peak of the hard
 Reading also found three limits that the documents did not state, and now do: a gateway other than the dead one
 is not fenced against its writes until it writes; catalog commands reach open connections about a second late;
 and a snapshot fences a gateway that cannot reach the controllers.
+
+## The release of 0.3.0
+
+An independent model-run test recorded the release executable. It used fresh seeds, tmpfs, and 8 cores for four clusters at once, on a machine with a
+load average near 100. The load was therefore light, and latencies mean little. No run found a lost write, a wrong read, or an error that no promise allows.
+
+| `recorded_operations.py` | Nodes, and seed |
+| --- | --- |
+| `changes` | 7: 73201; 18: 73101 |
+| `mixed` | 3: 73302; 7: 73203; 18: 73102 |
+| `protection` | 3: 73301; 7: 73202; 18: 73103 |
+| `reservations` | 3: 73303; 7: 73204; 18: 73104 |
+| `reloads` | 3: 73304; 7: 73205 |
+| `catalog`, `leaderless`, `growth` | 7: 73206; 7: 73305; 5: 73306 |
+
+These 16 runs injected faults for 50 to 180 s each. They had 638,238 writes, 55,245 trims and writes of zeros, 472,267 reads, 38 `ENOSPC` and 26 `EIO`. The slowest request took 13 s.
+
+| Process | Kills | Reboots | Of these, restored | Erased disks | Pauses |
+| --- | --- | --- | --- | --- | --- |
+| Nodes | 160 | 131 | 9 | 8 | 31 |
+| Controllers | 82 | 56 | 2 | Only for rebuilds | 7 |
+| Gateways | 42 | | | | 42 |
+
+| `qblock-faults local` | Nodes, and seed | Result |
+| --- | --- | --- |
+| Default faults | 3: 73405 | Passed |
+| `disks` | 7: 73402 | Passed |
+| `disks` | 3: 73401 | Failed in the checker, and passed after its correction |
+| `reboots` | 7: 73403; 18 in 6 racks: 73105 | Passed |
+| `outages` | 7: 73404 | Passed |
+| Upgrade from 410fc838 | 7: 73406 | Failed in the harness, and passed after its correction |
+
+The six passing runs without an upgrade had 32,697 acknowledged writes, 318 writes with `ENOSPC`, 324,624 reads, and 33 power losses of nodes. Power losses dropped 4,519 unsynced sectors. The slowest request took 44 s.
+
+| Promise | Check |
+| --- | --- |
+| 1: durable writes | Every read equals a model, or has a valid order, also after power losses and restarts of all nodes. Each of 1,054 unanswered blocks was wholly old or new |
+| 2: no older version | The same, with a reader on another gateway, and with restarts of gateways without a leader |
+| 3: two members suffice | No read error. In 18 drains, 14 of which had changes outstanding, the idle volume was read whole while one node and all controllers were down |
+| 4: a refusal applies nothing | No refused write was read. An overwrite gets `ENOSPC` only after a snapshot or during a node's fault. No space stays kept once a silent gateway has returned |
+| 5: only safe drops | `fsck` and a full read at the end. No required or reserved byte remains after all volumes are deleted |
+| Snapshots | 21 manual, 22 scheduled and 26 mirrored ones each equal one state of their volume. 18 received streams equal the model, after restarts and with a node down |
+| No guest overwrites a later writer | After 15 takeovers and 21 migrations, each write on the earlier connection failed. A migration may give no error |
+| Reloads | At least 304, which may give no error |
+
+The checks of streams and mirrored snapshots failed as expected in a control with a changed model and a wrong period.
+
+These runs do not show the following:
+
+- That a fault fell into the last round trips of a change, or that a node had journaled a reservation. The recorder sees neither, and the simulator has directed tests of both.
+- Network partitions, a full filesystem, faults of the second site, and a real QEMU. Pauses were the only form of silence.
+- That the script's `ENOSPC` for a new block came only from a full cluster. Its filler frees space once a write has waited for 4 s, so most of the refusals are from `qblock-faults`.
+
+### Finding: the harness knew one error of a takeover
+
+In seed 73401, a gateway was paused for 9 s and fenced from a multi-attach volume. A waiting write then got the `EIO` "another client took the volume over while it waited".
+`docs/nbd.md` lists it, and the history was valid. A directed script got it in 1 of 2 rounds with a pause, and in 0 of 2 without. The harness now allows it on an export with several writers.
+
+### Finding: a partly cleared pid file
+
+Seed 73406 ended with `ESRCH` when the harness killed a starting process. The launcher clears a locked pid file by writing a line feed and then truncating it. In between, the file has
+that line feed and the previous identifier's last digits. A polling reader saw this in 4 of 12 starts, and never without a start. That it caused the `ESRCH` is reasoning; no log shows an exit.
+
+The harness trimmed the text, and so parsed another process's identifier. It now reads only the first line. The launcher's `read_process_id` had the same fault, and got the same change.
+That is the only change to product code after these runs.

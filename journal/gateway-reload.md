@@ -50,8 +50,51 @@ and every worker's first handshake waits for that. Its documented opt-out seeds 
 
 With 200 volumes, the renewals were sent 50 to 65 ms after the signal, and all were granted 36 to 50 ms later, so a batched method was not built. With 1 GiB read into the cache before each reload, 10 volumes waited 176 ms (48).
 
-The target is missed with a large state. One volume waited 208 ms with 65,536 groups, and 562 ms with 3,000 volumes of 42 snapshots as well. During the pause each worker encodes its whole
-state, and its successor decodes that and then the signed proofs of the same entries. This was not profiled. Untried: saving the state before the pause, and restoring the proofs after the first requests.
+That build missed the target with a large state. One volume waited 208 ms with 65,536 groups, and 562 ms with 3,000 volumes of 42 snapshots as well.
+
+## Checkpoints
+
+`perf record` of the gateway, in intervals of 10 or 20 ms: 8 workers, 65,536 groups, a catalog of 5.4 MiB, 200 writing volumes, a profiling build at real-time priority on a busy machine.
+
+| Step in the pause | Before, ms | With checkpoints, ms |
+| --- | --- | --- |
+| Each worker encodes its state | 45 to 100 | Under 10 |
+| The main thread joins 8 states and their proofs, about 100 MB, and writes them | 110 to 440 | 0 |
+| `execve` | 20 | 15 |
+| The main thread reads and splits them, and starts the workers | 90 | 12 |
+| Each worker decodes its state, and before also its proofs | 75 | 60 |
+| Handshakes and renewals | 50 | About 50 |
+| Slowest write, 200 volumes | 799, 824, 482 | 179, 160, 140, 152 |
+| Slowest write, one volume | 674, 305, 602 | 115, 109, 117, 109 |
+
+The guess had been the encoding and decoding. The largest part was the main thread's copies, and most of their time was the kernel's zeroing of new pages, which is slow when the hypervisor must provide them.
+
+Each worker's state is now written to a file of its own while requests still run. The worker only copies the entries' reference counts, and another thread encodes them. In the pause it saves the entries whose allocation
+differs from the checkpoint's. Selecting them by revision would miss a fence, which can raise an epoch without one. The worker merges that difference into a copy of the checkpoint and compares the result
+with its state. If they differ, as after a change of history, it saves the whole state. The checkpoint also lists the entries of each proof, so no proof is decoded.
+
+That build still decoded the catalog in every worker: with 410,000 snapshots, the slowest writes took 434 to 729 ms on the busy machine. Each checkpoint now omits the entries that equal the first worker's.
+Those are encoded once, in one part for each worker. The successor's workers decode the parts in parallel and share the entries, so each still gets exactly its own state.
+
+| Idle machine, 65,536 groups, 10 reloads, one run each | Slowest write, ms |
+| --- | --- |
+| Checkpoints, on a disk: one volume; 200 volumes | 68; 127 |
+| With shared entries, on tmpfs, 200 volumes: 126,000 snapshots; 420,000 | 129; 133 |
+
+On the busy machine, at a load near 100, the last build took 115 to 198 ms for one volume, and 207 to 992 ms for 200. Without reloads, the slowest writes there took 24 to 110 ms. Each worker still decodes its groups and copies its proofs in the pause.
+A catalog at its limit, and more groups, were not measured.
+
+The test with unread replies failed in 5 of 9 runs at a load near 80, because the check did not receive and decode them within 2 s. With a pipe of 1 MiB instead of 64 KiB, it failed in 1 of 4 at a load near 150.
+The check copied 64 MiB twice into new pages, from the pipe and in the decoder, although it interprets none of those bytes. It now gets a second encoding of the state,
+with at most one byte of each connection's input and output. A longer timeout was rejected, because all guests are paused during it, and no value bounds a cost that clients choose.
+With 4 to 6 instances of that test on 2 busy cores, 4 of 10 failed before the change, and 0 of 10 after it.
+The 2 s remain for an executable that hangs. A machine that does not run the check for that long still cancels the reload, and the gateway continues.
+
+| Rejected | Reason |
+| --- | --- |
+| Restore only the open volumes at first, and the catalog later | Claims and lookups would run on an incomplete state, and the first poll would fetch the whole one |
+| One checkpoint for all workers | A worker could receive entries that are newer than its session, without observing their arrival, as in a takeover of a multi-attach volume |
+| Start the successor beside the running process, and pass it the sockets | The process ID would change, on which systemd and the launcher rely |
 
 ## Growing a volume
 

@@ -70,6 +70,20 @@ The time runs from the last added node, and includes the rest of the delay of 10
 The first run with 36 nodes aborted 136 changes, and the second none. Another cluster ran at real-time priority then, which we suspect but did not confirm as the cause.
 The rest of the latency is not removed. An old node's profile is flat: encoding group entries, counting shared groups and surveying the map lead it. The pacer limits only data.
 
+## Open bug: uneven bytes at a low fill
+
+The simulator's growth from 3 to 9 nodes with seed 0 and 150 blocks misses the 20% target. It passed at 8950e675 with the same planner and different message timing.
+`growth::balances_slots_at_low_fill_under_load` is the expected failure. The state below is unchanged after a further 180 s of virtual time without load.
+
+| Count | Per node | Mean | Maximum, relative to the mean |
+| --- | --- | --- | --- |
+| Groups | 92, 92, 92, 80, 84, 84, 80, 84, 80 | 85.3 | 1.08 |
+| Slots, of 600 | 58, 58, 64, 45, 48, 43, 47, 44, 43 | 50 | 1.28 |
+
+Neither goal applies. Every group count is within an eighth of its share, so the 12% margin for data, which belongs to that goal, has no effect.
+The fullest node is 2.3 points above the mean fill and the emptiest 1.2 below, and the goal for the fills needs 10 and 2.
+A possible fix, not tested: also rebalance a node that exceeds its expected fill by a ratio below 20% and by a minimum slot count.
+
 ## Estimates
 
 Repair and usage counted an absent member with the mean size of a group. Its partners already report the real size for R18, so `Coverage` now uses that,

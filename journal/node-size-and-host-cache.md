@@ -68,7 +68,7 @@ With that change to 6937ac14, nodes of 2 GiB saturated at 492 MB/s. At 180 MB/s,
 That is one run, on another host and without a control there. **It avoided the collapse, but no phase met 5 ms**, and we ran no search with it.
 
 We did not merge it. It takes 64 times the requests for each growth and makes every reservation wait for them. It helps only on blocks that the host has not cached yet, and
-only if the host keeps flushed data dirty, which is not a durable disk. `experiments/small-first-writes.patch` has the change; the measured build had it behind a switch, and this form was not compiled.
+only if the host keeps flushed data dirty, which is not a durable disk. 8950e675 has the change as `experiments/small-first-writes.patch`. [A form without zeros](first-writes.md) was merged later.
 
 ## 965defd against 9ac74b2a, with 1 GiB
 

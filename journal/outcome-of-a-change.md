@@ -11,7 +11,7 @@ The simulator showed the two outcomes. By reasoning, one gateway could then use 
 
 1. D proposes the activation only after **both** A and B have promised its ballot, with their positions on their witnesses. C's promise replaces neither.
 2. A member gives that promise only if the change's entry arrived while its present process could vote. It stores that it has.
-3. A voter that has promised a higher ballot instead aborts without witnesses. Every other phase with two votes needs them.
+3. A voter that has promised a higher ballot instead aborts without witnesses. Every other phase with two votes needs them, or [the joining node](#the-joining-node-as-witness).
 
 No activation is proposed in the third case, so a restore can erase the abort but not lead to another outcome. The second step holds that across a restore: a restored machine votes only
 once it has the leader's state, or C has compared its log. The first makes the change older than its start, and the second exposes it. The abort therefore still stores both positions on both members.
@@ -52,14 +52,14 @@ The replica set of promise 3 is therefore undefined for a time, in any protocol.
 The argument does not show that this window is the shortest, and two parts of it are a choice:
 
 - It begins with A's promise, which is sent when the former accept was, and ends one phase later than before.
-- A, C and D together cannot end it without the witnesses, although either outcome would have two running members. They could before.
+- A, C and D together could not end it without the witnesses, although either outcome would have two running members. They [now can](#the-joining-node-as-witness).
 
 No rule that *publishes an outcome* there seems able to work. A can be restored to before its votes, so whatever A, C and D decide must equal what A and B would decide alone, for each state of B.
 The same holds with A and B exchanged, so no single step of one node could change the outcome. A and B must be able to decide alone, because C is dead in a replacement and D can fail.
 This is reasoning, and only the rows above were checked.
 
 Reads from all of A, C and D, with their write-backs on all three, would need no outcome. C and D would have to vote on reads, prepares, floors and listings, with rows and pending limits for both.
-That was not built. `reads_from_voter_and_leaving_and_joining_nodes_without_witnesses` is an expected failure.
+That was not built.
 
 ## Review
 
@@ -75,5 +75,43 @@ An abort withdraws D's reads in the same way, before A and C may write. So a maj
 The price is a pause of a group's writes in every change, for D's last copy and three round trips. This is reasoning, with no model and no restore, and it was not built.
 The window loses nothing and gives no wrong answer. `reads_from_voter_and_leaving_member_after_promise_of_activation` is its expected failure.
 
-For A, C and D together, a *rebooted* voter of an undecided change could also need C or D to compare its log. Those two could then stand in for its witnesses. That was not built either:
-in a replacement, a rebooted A and a running B would wait for D, where the witnesses confirm A today.
+For A, C and D together, a *rebooted* voter of an undecided change could also need C or D to compare its log. The next section builds that.
+
+## The joining node as witness
+
+The argument above assumed that a restored A and B decide alone. They need to after a kill, but a reboot during a change is rare enough to ask for more.
+
+1. For its own abort attempts, D stores the positions of C and one voter on both of them and in its journal, instead of on their witnesses. Such an attempt also completes an activation that it finds.
+2. A voter that has promised the activation, and has rebooted since the change began, votes on it only once C or D has compared its log. It reports to D for that.
+3. A rebooted C needs D, or both voters.
+4. A voter does not wait once C and D are both lost, because both outcomes then leave the same members. C votes on the abort of a voter that has not promised, which asks with `VoteOnAborts`.
+
+A change without a failure sends the same messages as before, and its activation still uses the witnesses. No request's path changes.
+
+| Rule | Model | Simulator |
+| --- | --- | --- |
+| **All of them** | No violation in 6.9 million states with restores of A, and 9.6 million with C | One outcome in 1,540 schedules with random partitions and one restore |
+| Without the second | Two outcomes | Two outcomes |
+| Without the third | Two outcomes | Two outcomes |
+
+**Wrong guesses.** The review's proposal had only the second rule. But C's image can predate the whole change, and B and C then activate what A and C have aborted.
+C first did not wait for lost nodes either. But A and D can have acknowledged writes after an activation that C's restore has erased, and B and C would then abort and return the previous content.
+A first design let the rebooted member vote and mark its reply. A message cannot gain a field, and a refusal is also safe with a proposer of an earlier build.
+The model first found two outcomes with all rules, because it let D store a position of a start that it had already seen superseded. `store_position` refuses that.
+
+A member of an earlier build does not wait, so a cluster with one has one outcome only without a restore.
+
+## What remains
+
+| Case | Effect | Test |
+| --- | --- | --- |
+| B and D fail after A's promise | A and C serve no read without their witnesses, nor after an activation. If C has also rebooted, the witnesses no longer help | `reads_from_voter_and_leaving_member_after_promise_of_activation`, an expected failure |
+| A reboots after its promise, and C and D stay down | A and B serve all requests, but get no third copy until one returns or both are removed. This is the price of the second rule | `ends_change_after_reboot_of_voter_once_leaving_and_joining_nodes_are_removed` |
+
+Only the review's design with fixed content removes the first, and no design does so without stopping writes:
+
+1. The replica set changes at one step of one node. Directly before it, A and C must serve reads alone, and directly after it B and D. One of those pairs does not contain that node, so at some instant both pairs serve reads.
+2. If a write can be in progress then, let it reach A, and partition the pairs. A cannot tell whether B has it too, and whether a read of B and D has returned it or the previous version. Either reply of A and C can break promise 2.
+
+So every relocation would stop its groups' writes for D's last copy and three synced round trips, and would first have to resolve their pending writes. Relocations run when the cluster is under pressure, where the p99 is the main figure.
+The gain is a read during two failures within a few milliseconds, with either the witnesses and the leader unreachable too or an activation already accepted. It was not built, and its cost was not measured.

@@ -5,9 +5,9 @@ An independent model-run review tried to refute the changes to the protocol, the
 ## The adoption
 
 No schedule within the fault model was found. The condition on two restored members claimed that each remaining case would cost a second sync per write, and no argument was written down.
-[It is now](confirming-a-start.md#what-no-protocol-can-detect), and it holds only where the third member is silent or lacks the write. In two cases the third member lists the write, and the node skips it:
+[It is now](confirming-a-start.md#what-no-protocol-can-detect), and it holds only where the third member is silent or lacks the write. In two cases the third member listed the write, and the node skipped it. Both [were fixed later](confirming-a-start.md#completing-the-adoption).
 
-| Case | Evidence | A protocol that does better, not built |
+| Case | Evidence | A protocol that does better |
 | --- | --- | --- |
 | The node stores a later fence, and starts again before it has adopted. The second start takes that fence for one under which it may have voted | `keeps_unmarked_write_of_last_second_after_two_restores_later_fence_and_restarts` reads the previous content. The same test without the restarts passes | Journal the first start's fences, and the partners from which it has adopted |
 | The node has no slot for a pending record | By reading `Adoption::store_entry` | Use the slots that R15 retains for such versions |
@@ -40,7 +40,7 @@ Every changed test is as strict as its predecessor, or stricter. One was deleted
 | Gap | Cause |
 | --- | --- |
 | No test adopts through `ListRecentEntries`, which a partner of an earlier build needs | The only one now uses `ListDifferentEntries` |
-| The simulator runs no cluster that has witnesses and forwards no positions, as those of 4 to 15 nodes do | It forwards from 4 nodes on. Only tests of real processes have that combination |
+| The simulator runs no cluster that has witnesses and forwards no positions, as those of 4 to 15 nodes do | It forwarded from 4 nodes on. Odd seeds, and a second run of the rollback scenarios, now have the product's threshold. Deleting the setting would need schedules of 16 nodes, in which most faults miss a group's members |
 | The handler fuzzer skips the four `Delegate` methods | They do not run on a virtual clock |
 | A light volume's burst beside a slow disk has only a unit test | Its simulated test passed under the mutant |
 

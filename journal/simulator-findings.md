@@ -256,9 +256,18 @@ refusal is still not allowed before the reuse, or on a gateway that has kept run
 The check of R20 found a commit mark with two votes and no stored positions. The trace had three durable votes. The third was its node's first reply, and waited for its sync while the node
 learned of its removal. The check named a voter by its running incarnation, so it dropped that vote. It now falls back to the catalog, and the seed passes.
 
+## A claim that only the controllers had
+
+Seed 3511010514 of 94b503ed let a stale guest overwrite a later writer. Its claim was only in the claim file. The restarted gateway, which had no state yet, reported it to controllers that had just lost their disks, and removed it from the file.
+The comparison of the histories passed, because neither side had one. Refusing a reply without a history would fix that seed only: intact controllers can also be lost before a node has the claim.
+A claim now leaves the file once two members of a group have stored it. The tests are `leaderless::refuses_guest_whose_*`. The cost is that such a guest cannot write while no group has a majority, when it could not anyway.
+
 ## Unconfirmed findings
 
 Seed 2000000326 failed once with `StaleClaim { state: Displaced }` on a development build near 1d0ffe17. It passed on ba706529 and six other builds, and its log was not kept.
+Seed 1511005258 of 94b503ed later had the same symptom, with this cause. A gateway reported the end of a claim, restarted, and opened the name without a leader under an entry that still had the claim.
+It then took the missing claim for an unlock, and displaced its guest. It now does so only if `writer_revision` has risen since the open, which is the leader's own test (W5).
+The test is `leaderless::admits_guest_that_opened_without_leader_under_claim_whose_end_no_node_knew`. That the first seed had this cause cannot be shown.
 
 When random reloads were first added to the guest schedules, two of about 2,300 seeds failed, neither with a reload in its minimal steps.
 Seed 3000000800 showed a stale overwrite after a controller rebuild, and 3000000010 needed a second unlock. [The first cause is fixed and has a directed test, and the second is now the rule](idle-guests-by-bare-name.md).

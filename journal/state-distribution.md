@@ -41,3 +41,29 @@ once.
 
 **Lowering a space limit lowers those below it.** Strict validation refused `high_water 90%` followed by
 `low_water 88%`, which is the order in which an operator types them.
+
+## A burst of changes
+
+When 58 gateways attached 3,016 volumes on 600 nodes, the leader lost its term in three runs of five, and the attachments took 9 to 15 s.
+
+**Wrong guess.** [We had blamed](studio-time.md#the-leader-loses-its-term-when-all-gateways-attach) the whole map in each reply to `FetchLatestState`. The call counts of the last such run refute that. Each gateway had one thread, which
+polled and so was current. The leader answered all 235 of those calls in the first second, and then only 156 to 239 heartbeats per second for three seconds.
+
+116 reports of claims had changed 3,016 volumes in as many revisions. By reading, each of the 600 nodes then needed all of them. Such an update came from the last 256 revisions,
+so it bypassed the queue of the scans, and one turn of the event loop could encode dozens. No profile confirms this.
+
+| Rule | Reason |
+| --- | --- |
+| An update of over 256 entries waits in the queue, like a scan | Its cost depends on its entries, not its revisions |
+| Requests that wait together share one encoded and signed update | The first has usually the oldest revision, so its update serves all |
+| Only an update that was created after the request's arrival | A cache by revision would rarely hit during the burst, and a fence can change an entry without a revision |
+| It spans at most twice the needed revisions, and only an empty process gets the whole state | One new process must not cause 600 copies of the catalog |
+| After each creation the queue pauses for as long as that took | Raft keeps half of the thread, and more requests share the next one |
+
+A second thread would also have protected Raft, but not saved the work, and the simulator could not run it.
+
+| One run each | 8950e675 | With sharing |
+| --- | --- | --- |
+| `bench footprint --nodes 600 --gateways 58` on tmpfs: controllers' CPU time for the attachments | 6.9 s | 4.4 s |
+| Their duration, with that machine's cores saturated by the nodes | 7.1 s | 7.9 s |
+| 60 machines, 3,000 volumes: until the median and the last machine have attached | Not run on these machines | 1.7 and 2.8 s, in the first term |

@@ -131,7 +131,7 @@ a peak of 1,365 MB/s against 1,657, and 14.5 s to attach.
 
 In all three runs since the first table's, the leader lost its term during the attachment. In the two runs of that table it did not, and the machines were faster. In each run, 232 gateway threads sent `FetchLatestState` within one second.
 The leader then used a whole core for 3 s, and its followers received 3 to 7 appends per second instead of about 20. By reading, each reply builds, encodes and signs the whole map, which would be 13 ms, and one `yield_now` between two replies
-is too little for Raft. No profile confirms that. The replies to nodes are already encoded once per revision, and these should be too. It was found too late for this version.
+is too little for Raft. No profile confirms that. The replies to nodes are already encoded once per revision, and these should be too. That reading was wrong: [the cause was the nodes' updates](state-distribution.md#a-burst-of-changes).
 
 ## A slow disk and a lost machine
 
@@ -161,4 +161,40 @@ That growth is not isolated. The profile of 150 nodes is flat: a node writes 24 
 | The long tails | Slower machines with an equal share of the load | The last machine of nearly every phase had 34 to 63% steal |
 | Twice the CPU time of six nodes | Wake-ups with cold caches. Commit marks, witness reports and digest comparisons each add one to a node with four requests per second | 4.4 ms, against 0.8 for an earlier build on six nodes |
 
-Machines of 8 cores were not tried.
+Machines of 8 cores [brought no gain](../docs/scale.md#machines-of-8-cores).
+
+## Questions for the release
+
+1. Seven machines: how long does a light volume's write wait beside saturating ones, a slow disk and a lost machine?
+2. Sixty machines of 8 cores, because 4 were the limit: do they sustain 2 GB/s, and how far is that from the echo service and 965defd?
+3. Sixty machines of 4 cores: the studio run and its failures with the release's executable, which has pacing and the [wait by host latency](witness-round.md).
+4. One further machine of 32 cores, because ours was saturated by builds: does a takeover work on 600 nodes while a group has no majority, and what do 1,000 nodes cost with that executable?
+
+The machine of the last question lost a fifth of its time to the hypervisor. The takeover worked, and 1,000 nodes did not finish within 150 s, which was not examined. An earlier takeover on our own machine, at a load of 350, was interrupted after 300 s
+while it waited for `volume attach`. [Scale](../docs/scale.md) has the answers to the first two.
+
+## Third table: cdc805cf
+
+These were another 60 machines of 4 cores, and faster ones: the hypervisor took 7 to 12% of their time. Their bandwidth was not measured, so the transfers have no limit here. In this table, *sending* is only the tunnel's own processes,
+and *kernel* includes the 4 to 12 points that no process accounts for. The limit of the peak is the better of the echo service's two phases; the other had 1,486 MB/s, because one machine with 62% steal took 23 s.
+
+| Phase | Result | Limit | 965defd | 50% / 90% / last machine | p50; p99, ms | Computing / sending / kernel / disk / steal / idle | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Start of 600 nodes | 4.9 s | 1.5 s | 4.8 s | 4.1 / 4.9 / 4.9 s | | 7 / 5 / 18 / 1 / 6 / 63 | No tail |
+| Attach 3,016 volumes | 3.0 s | 1.0 s | 1.2 s | 1.6 / 2.0 / 3.0 s | | 15 / 6 / 27 / 2 / 8 / 43 | Slower machine: 57% steal. The leader kept its term in both runs |
+| Fill, 111 GB in three copies | 58 s | | 47 s | 31.1 / 34.9 / 58.1 s | | 11 / 12 / 29 / 5 / 10 / 33 | Another, 50% |
+| 0.5 GB/s | p99 39 ms | 13 | 19 | 39 / 50 / 451 ms | 5.6; 39 | 9 / 8 / 19 / 3 / 7 / 52 | Another, 46% |
+| 1 GB/s | p99 38 ms | 17 | 17 | 38 / 58 / 144 ms | 8.9; 38 | 14 / 12 / 30 / 4 / 7 / 34 | That one, 23% |
+| 2 GB/s | 1,948 MB/s | p99 31 ms | 1,981; 63 ms | 369 / 1,516 / 3,326 ms | 85; 369 | 18 / 15 / 39 / 2 / 11 / 15 | Another, 40% |
+| Peak, depth 64 | 2,149 MB/s | 2,801 | 2,536 | 148 / 198 / 268 ms | 45; 148 | 19 / 15 / 38 / 2 / 9 / 17 | Another, 24% |
+| Peak, a machine lost after 9 of 21 s | Longest write 1.2 s | 0.7 s in 5 s without a loss | 1.5 s | 175 / 240 / 520 ms | 45; 175 | 18 / 15 / 38 / 3 / 11 / 16 | Another, 34% |
+| Repair of its 5.5 GB, at 0.5 GB/s | 8.9 s | | 7.8 s | 8.3 / 8.3 / 8.9 s | p99 of 28 to 87 by second | 14 / 11 / 26 / 4 / 9 / 35 | No tail |
+| 1 GB/s, a rack without power for 8 s | Longest write 2.1 s | 0.3 s without it | | 134 / 410 / 1,229 ms | 17; 134 | 15 / 13 / 32 / 4 / 12 / 24 | Another, 55% |
+| 0.5 GB/s, rolling restart of three hosts | Longest write 1.2 s | 0.2 and 1.1 s without it | | 55 / 138 / 264 ms | 8.4; 55 | 10 / 9 / 23 / 4 / 12 / 42 | Another, 40% |
+| Read back all data | 24 s | | 18 s | 9.7 / 11.6 / 23.8 s | | 8 / 11 / 29 / 0 / 8 / 44 | That one, 47% |
+
+No request failed, every read was right, and `fsck` found three copies of all 1,691,976 blocks in all three runs. The rack's runtime positions were erased with its power, so its nodes started as after a reboot.
+
+- A request at the peak takes 1.20 and 1.35 times the CPU time of 965defd in the two runs, and 14.0 and 15.5 packets against 12.1.
+- The p99 at 2 GB/s is far above that of 965defd because that rate is 0.93 of the peak, against 0.79.
+- What stands in the way is [the certificate](witness-round.md#what-stands-in-the-way), and no longer the number of cores.

@@ -58,7 +58,7 @@ An earlier series of this experiment met a host whose disk stalled for seconds, 
 | --- | --- | --- |
 | ring's AES-GCM on processors with vector AES but without AVX-512 | 7% of the CPU time: 13.5 + 10.3 s/GB against 14.5 + 11.2, as a fourth variant of the series above | A second cryptographic library, and one test of the processor |
 | One lookup for all paths of the store while its directory is unchanged | 3 system calls for each frame instead of 12. At most the 2% above; the series that measured it alone was the stalled one | A rule about timestamps, which applies only on four local filesystems |
-| Fat link-time optimization with one code generation unit, in `scripts/build-deb` | 4 to 8% in four pairs of concurrent clusters on tmpfs: 33.3 and 31.9 s/GB against 36.3 and 33.2, and on the busy Xeon 47.4 and 36.6 against 51.4 and 38.2. Separate clusters on the disk showed no difference | The build took 16 minutes on the busy Xeon, about half of them on one core, so `cargo build --release` stays with thin optimization |
+| Fat link-time optimization with one code generation unit, in `scripts/build-deb` | 4 to 8% in four pairs of concurrent clusters on tmpfs: 33.3 and 31.9 s/GB against 36.3 and 33.2, and on the busy Xeon 47.4 and 36.6 against 51.4 and 38.2. Separate clusters on the disk showed no difference | The build took 16 minutes on the busy Xeon, about half of them on one core, so `cargo build --release` stays with thin optimization. [The package later returned to it too](closed-loop-writes.md#link-time-optimization) |
 
 **The cipher.** The table gave it 2.4 GB/s, where we expected 8. AWS-LC 0.48 has a vector implementation only for AVX-512, which these processors lack, and ring 0.17.14 only for AVX2.
 ring encrypts only in place, so its figures include a copy. For one record of 16 KiB, in µs:

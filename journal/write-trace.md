@@ -135,7 +135,7 @@ The closed loop is `bench load` with 40 volumes of 16 MiB on six gateways, in ru
 | 64 | 523, 528 | 9.1, 8.6 | 519, 529 | 9.3, 9.6 |
 | 256 | 563, 576 | 45, 43 | 601, 602 | 38, 38 |
 
-**In a closed loop, pacing costs 5 to 7% of the throughput at three of the four depths.** That includes depth 256, where the latency rule should disable it and the p99 is also higher. We did not examine why.
+**In a closed loop, pacing costs 5 to 7% of the throughput at three of the four depths.** That includes depth 256, where the latency rule should disable it and the p99 is also higher. [A later series](deferred-write-back.md#saturation) did not confirm the loss at that depth.
 
 ## What did not help
 

@@ -53,10 +53,12 @@ class QblockCluster:
 
 
 @contextmanager
-def start_qblock(program: Path, directory: Path, layout: Layout) -> Iterator[QblockCluster]:
+def start_qblock(
+    program: Path, directory: Path, layout: Layout, *extra_options: object
+) -> Iterator[QblockCluster]:
     cluster = QblockCluster(program, directory / "cluster")
     options = f"--detach --nbd-port 0 --nodes {DISK_COUNT} --quota {layout.node_bytes}"
-    report = cluster.fetch_report("cluster", "up", *options.split())
+    report = cluster.fetch_report("cluster", "up", *options.split(), *extra_options)
     try:
         cluster.gateway_address = report["gateway_addresses"][0]
         yield cluster

@@ -8,13 +8,16 @@ recovery_model.py checks how positions are stored, so a certificate is one step 
 with two votes makes every later restore to before the member's vote detected, and is refused if that vote is
 already lost. An incomplete one does neither. The search fails if two outcomes are published.
 
+A certificate that the joining node stores instead of the witnesses detects no restore by itself. It only keeps the
+restored member from being compared by that node or the other voter, and until then its votes are *uncompared*.
+
 A read that needs a write-back or resolution stores its result on A and C only. The search also fails if such a
 read and the activation both happen without a restore, because B and the joining node then undo the read.
 After a published abort, that is the same as two outcomes.
 
 Not modelled: the blocks themselves, and liveness.
 
-Usage: change_model.py
+Usage: change_model.py [RULE_SET...]
 The exit status is 0 if exactly the rule sets in SAFE_RULE_NAMES have no violation.
 """
 import sys
@@ -27,12 +30,15 @@ MEMBERS = "ABC"
 VOTERS = (0, 1)
 QUORUMS = (*combinations(range(3), 2), (0, 1, 2))
 MAX_RESTORE_COUNT = 2
+LOST_SEQUENCE = 1000
 
 Register = namedtuple("Register", "promise accepted has_promised_activation")
 # `replies` holds each member's accepted proposal, or `None`. `sequence` is the restored member's position at its vote.
-Proposer = namedtuple("Proposer", "phase outcome replies sequence is_vote_lost")
+Proposer = namedtuple("Proposer", "phase outcome replies sequence is_vote_lost is_vote_refused")
 # `image` is `None`, or the restored member's register and sequence.
-State = namedtuple("State", "registers sequence witnessed_sequence image restore_count proposers outcomes has_read")
+# `joined_sequence` is its position on the joining node, or `LOST_SEQUENCE` once that shows a restore.
+State = namedtuple("State", "registers sequence witnessed_sequence image restore_count proposers outcomes has_read "
+                            "joined_sequence is_compared")
 
 
 class Rules(NamedTuple):
@@ -48,23 +54,31 @@ class Rules(NamedTuple):
     promise_prevents_abort: bool = True
     # Whether a member promises ballot 0 only in the start in which the change began.
     needs_same_start: bool = True
+    # Whether the joining node may store the positions of the leaving member and a voter instead of their witnesses.
+    joining_node_certifies: bool = False
+    # The members whose uncompared vote counts in no certificate of two, unless a voter aborts.
+    compared_members: tuple[int, ...] = ()
 
 
-CURRENT_RULES = Rules(activation_quorums=(VOTERS,), voter_aborts=True)
+PROMISE_RULES = Rules(activation_quorums=(VOTERS,), voter_aborts=True)
+CURRENT_RULES = PROMISE_RULES._replace(joining_node_certifies=True, compared_members=(0, 1, 2))
 RULES = {
     "every_abort_without_witnesses": Rules(("prepare", "abort", "activate")),
     "activation_needs_witnesses": Rules(("prepare", "abort")),
     "every_outcome_needs_witnesses": Rules(("prepare",)),
     "every_phase_needs_witnesses": Rules(),
     "reads_without_outcome": Rules(reads_without_outcome=True),
+    "promises_of_both_voters": PROMISE_RULES,
+    "activation_without_promises": PROMISE_RULES._replace(activation_quorums=()),
+    "promises_of_any_majority": PROMISE_RULES._replace(activation_quorums=QUORUMS),
+    "third_promise_replaces_positions": PROMISE_RULES._replace(activation_quorums=(VOTERS, (0, 1, 2))),
+    "abort_after_promise": PROMISE_RULES._replace(promise_prevents_abort=False),
+    "promise_after_restart": PROMISE_RULES._replace(needs_same_start=False),
     "current_rules": CURRENT_RULES,
-    "activation_without_promises": CURRENT_RULES._replace(activation_quorums=()),
-    "promises_of_any_majority": CURRENT_RULES._replace(activation_quorums=QUORUMS),
-    "third_promise_replaces_positions": CURRENT_RULES._replace(activation_quorums=(VOTERS, (0, 1, 2))),
-    "abort_after_promise": CURRENT_RULES._replace(promise_prevents_abort=False),
-    "promise_after_restart": CURRENT_RULES._replace(needs_same_start=False),
+    "uncompared_voter_counts": CURRENT_RULES._replace(compared_members=(2,)),
+    "uncompared_leaving_member_counts": CURRENT_RULES._replace(compared_members=VOTERS),
 }
-SAFE_RULE_NAMES = {"every_phase_needs_witnesses", "current_rules"}
+SAFE_RULE_NAMES = {"every_phase_needs_witnesses", "promises_of_both_voters", "current_rules"}
 
 
 def replace_item(items: tuple, index: int, item: object) -> tuple:
@@ -72,7 +86,7 @@ def replace_item(items: tuple, index: int, item: object) -> tuple:
 
 
 def create_proposer(phase: str, outcome: str | None = None) -> Proposer:
-    return Proposer(phase, outcome, (None,) * 3, 0, False)
+    return Proposer(phase, outcome, (None,) * 3, 0, False, False)
 
 
 def set_proposer(state: State, ballot: int, proposer: Proposer) -> State:
@@ -97,7 +111,9 @@ class Search:
         state = state._replace(registers=replace_item(state.registers, member, register))
         if member == self.restored:
             state = state._replace(sequence=state.sequence + 1)
-            proposer = proposer._replace(sequence=state.sequence)
+            is_uncompared = (not state.is_compared and member in self.rules.compared_members
+                             and (member not in VOTERS or register.has_promised_activation))
+            proposer = proposer._replace(sequence=state.sequence, is_vote_refused=is_uncompared)
         reply = accepted if proposer.phase == "prepare" else ()
         return set_proposer(state, ballot, proposer._replace(replies=replace_item(proposer.replies, member, reply)))
 
@@ -123,8 +139,12 @@ class Search:
             if len(quorum) == 3 or self.restored not in quorum:
                 yield label, ended
                 continue
-            if not proposer.is_vote_lost:
+            if not proposer.is_vote_lost and not proposer.is_vote_refused:
                 yield label, ended._replace(witnessed_sequence=max(state.witnessed_sequence, proposer.sequence))
+            # A node that has yet to compare a later start still stores the position of a lost vote.
+            if self.rules.joining_node_certifies and ballot > 0 and quorum != VOTERS and not proposer.is_vote_refused:
+                sequence = LOST_SEQUENCE if proposer.is_vote_lost else max(state.joined_sequence, proposer.sequence)
+                yield f"{label}, on the joining node", ended._replace(joined_sequence=sequence)
             if ballot > 0 and (phase in self.rules.optional_phases
                                or phase != "activate" and self.is_activation_excluded(state)):
                 yield f"{label}, without witnesses", ended
@@ -150,14 +170,21 @@ class Search:
                               for it in state.proposers)
             yield f"{name} is restored, and confirmed by its witnesses", state._replace(
                 registers=replace_item(state.registers, self.restored, register), image=None,
-                restore_count=state.restore_count + 1, proposers=proposers)
+                restore_count=state.restore_count + 1, proposers=proposers,
+                joined_sequence=LOST_SEQUENCE if state.joined_sequence > sequence else state.joined_sequence,
+                is_compared=not self.rules.joining_node_certifies)
+        if not state.is_compared and state.joined_sequence != LOST_SEQUENCE:
+            proposers = tuple(it._replace(is_vote_refused=it.is_vote_refused or it.is_vote_lost)
+                              for it in state.proposers)
+            yield f"the joining node compares the log of {name}", state._replace(is_compared=True, proposers=proposers)
 
     def search_states(self) -> tuple[int, list[str] | None]:
         """Returns the number of states, and the shortest trace with a violation or `None`."""
         joining = create_proposer("prepare") if self.rules.activation_quorums else create_proposer("accept", "activate")
         proposers = (joining, create_proposer("prepare"), create_proposer("prepare"))
         # A prepare that finds no proposal aborts.
-        initial_state = State((Register(0, (-1, "abort"), False),) * 3, 0, 0, None, 0, proposers, frozenset(), False)
+        initial_state = State((Register(0, (-1, "abort"), False),) * 3, 0, 0, None, 0, proposers, frozenset(), False,
+                              0, True)
         queue, visited_states = deque([(initial_state, ())]), {initial_state}
         while queue:
             state, trace = queue.popleft()
@@ -180,7 +207,8 @@ def find_violation(state: State) -> str | None:
 
 def main() -> None:
     unexpected_count = 0
-    for name, rules in RULES.items():
+    for name in sys.argv[1:] or RULES:
+        rules = RULES[name]
         for restored in (0, 2):
             state_count, trace = Search(rules, restored).search_states()
             print(f"{name}, restores of {MEMBERS[restored]}: {state_count} states, "

@@ -28,6 +28,12 @@ The first version also held the attachment for the whole of any discard above 32
 an indeterminate write had to renew the attachment; the resolution now comes first. And a snapshot failed during a trim of 24 s. Extending the drain's timeout ran into the command's
 15 s, and more concurrent stripes did not help on slow disks.
 
+## Dividing with a member down
+
+The vote refused every discard above the absent member's grant, although one row suffices for any number of parts. The first part is now the test: with a member absent, it has one tombstone for each
+pair of nodes that the discard involves. If it fits, each grant that a later part needs has a row, and otherwise nothing has changed. Asking the nodes for their grants would need a new method, because
+`CountFreeRows` omits the reserve. The vote stays, so that with all members up the first part can be a single block.
+
 ## A snapshot during a large discard
 
 The next version let a snapshot pass after the first write. With a full table, the later stripes then waited until the snapshot was deleted. Now the client asks the nodes every second
@@ -40,11 +46,11 @@ their number on every node, because either partner can stop; it was not built. `
 ## Test
 
 `tests/bugs/pressure/discard_half_applied_with_node_down.py` and `tests/bugs/history/divided_trim_half_applied.py`.
-In the simulator, `partial_writes::applies_all_or_none_of_discard_*`, `completes_divided_discard_if_member_stops_after_first_part` and `layer_space::*_divided_discard_*`;
+In the simulator, `partial_writes::completes_discard_of_full_cluster_*`, `refuses_divided_discard_*`, `completes_divided_discard_if_member_stops_after_first_part` and `layer_space::*_divided_discard_*`;
 for the regressions, `creates_snapshot_during_large_discard_*` and `completes_large_discard_*`.
 
 ## Cost
 
-One round trip per refused attempt, or a call timeout if a member is silent. With a member down, a discard that needs more rows at once than its grant has gets `ENOSPC`.
-A snapshot or hand-over waits for a divided discard, as for a single write, and fails if that takes over 10 s. A discard that has changed a block has no timeout for space:
+One round trip per refused attempt, or a call timeout if a member is silent. With a member down whose grant is spent, the discard gets `ENOSPC`.
+A snapshot waits for a divided discard while that makes progress. A hand-over fails if it takes over 10 s. A discard that has changed a block has no timeout for space:
 it ends when rows are free or its connection closes, and later discards above 32 MiB wait behind it.

@@ -21,5 +21,5 @@ The test is `layer_space::keeps_granted_rows_on_member_that_has_not_learned_of_s
 
 ## What remains
 
-The node does not wait for a partner that it suspects, or for more than 1 s, because the write may need its vote. By reading, the rows can therefore still be short if the node
-reaches no partner that knows of the deletion. That ends with its next heartbeat or digest comparison.
+The node does not wait for a partner that it suspects, or for more than 1 s, because the write may need its vote. The rows can therefore still be short if the node
+reaches no partner that knows of the deletion. That ends with its next heartbeat or digest comparison. `keeps_granted_rows_on_member_that_nobody_can_tell_*` is the expected failure.

@@ -24,4 +24,4 @@ it needs an executable of 965defd, which CI lacks. From 0.1.0 it showed no bug w
 
 ## Cost
 
-A dependency on `miniz_oxide`. Such a snapshot is compressed on the node's thread. One that does not fit even then still waits for space.
+A dependency on `miniz_oxide`. Such a snapshot is compressed on the node's thread. One that does not fit even then still waits for space. `stores_incompressible_snapshot_*` is the expected failure.

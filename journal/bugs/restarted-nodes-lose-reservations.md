@@ -15,19 +15,12 @@ Credits, staged blocks and [expired reservations](silent-gateway-loses-reservati
 An admitted write that reaches a majority and lacks space has no timeout. It completes once space is freed, and ends earlier only if its connection closes or it is fenced.
 The volume's later discards do not wait for it.
 
-## What remains
-
-The wait itself, during which readers can see a part of the write, and a snapshot of the volume fails. It needs more new blocks in flight than a node's reserve, about 2% of its quota.
-
-| Option (reasoning) | Verdict |
-| --- | --- |
-| Journal each connection's largest reservation | Would work. Not built: after a power loss, the reservations of every dead gateway would stay until its volumes are opened again |
-| After a start, keep the largest reservation for each holder in the catalog | A holder that never wrote to the node never releases it |
+That left the wait itself, during which readers saw a part of the write. Nodes now [journal their reservations](../lasting-reservations.md).
 
 ## Test
 
-`partial_writes::completes_admitted_write_after_all_nodes_have_restarted_and_filled` requires the whole write, and is the expected failure for the wait. Without the fix it fails with the indeterminate error.
+`partial_writes::completes_admitted_write_after_all_nodes_have_restarted_and_filled` requires the whole write without a wait.
 
 ## Cost
 
-Such a write has no reply for as long as the cluster stays full.
+A write that loses its space in another way has no reply for as long as the cluster stays full.

@@ -57,7 +57,7 @@ The running processes are the same in both. An attachment in the second reuses a
 
 ## Test
 
-`tests/bugs/recovery/silent_group_blocks_other_attachments.py` shows the wait, as an expected failure.
+`tests/bugs/recovery/silent_group_blocks_other_attachments.py --reboot` shows the wait, as an expected failure.
 
 `tests/bugs/recovery/rolled_back_controllers_reuse_volume_id.py`, and in `crates/qblock-controller/tests/controller/recovery.rs`
 `issues_no_revision_after_restart_while_two_members_of_group_are_silent` and the two tests after it.

@@ -26,17 +26,14 @@ machine from a dead one, so the timeout is back. A [release](expired-slots-refus
 Another independent model-run test showed the same result with rows, while a member was down. The rows of expired reservations now stay in the grant of each absent member.
 A running member can renew its grant, and keeping rows there too would let one dead gateway's large trim refuse all new keys.
 
-## What remains
-
-After a pause of over 65 s in which the cluster fills, the write waits, and readers can see a part of it. That needs more new blocks in flight on a node than its reserve, about 2% of
-its quota or 2 MiB, or the spent grant of an absent member.
+The timeout was [removed again](../lasting-reservations.md), and `status` names the gateway instead.
 
 ## Test
 
-`tests/bugs/history/partitioned_gateway_write_half_applied.py`, and `partial_writes::completes_admitted_write_after_*`, one of which is the expected failure for the wait.
-For dead gateways, `frees_expired_slots_of_dead_client_that_is_never_fenced`.
+`tests/bugs/history/partitioned_gateway_write_half_applied.py`, and `partial_writes::completes_admitted_write_after_*`.
+For dead gateways, `names_dead_client_in_status_*`.
 
 ## Cost
 
-On a nearly full node below about 1.6 GiB, or with a member down, a silent gateway's reservations can cause `ENOSPC` for 65 s.
+On a nearly full node below about 1.6 GiB, or with a member down, a silent gateway's reservations can cause `ENOSPC`.
 Each write carries about 12 more bytes.

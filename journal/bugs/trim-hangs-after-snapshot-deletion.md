@@ -27,8 +27,11 @@ answered no accept for 6 s), and with 6 the trim lacked no rows. It now holds me
 
 On a node that stores a volume with a snapshot, new keys leave a sixteenth of each grant, up to 64 rows.
 
-A snapshot that waits for the trim fails after 10 s, with an empty list of nodes. That ended the script's setup once on a busy machine, because it slowed the disks
-until the snapshot returned. It now does so for at most 5 s. After that error, it requires the trim to complete, and repeats its whole setup.
+## A slow trim
+
+A snapshot that waited for the trim failed after 10 s, with an empty list of nodes: the timeout for stalled writes also ended a wait that made progress. The holder now answers `DeferSeal` if a part
+has completed in those 10 s, and the command repeats itself. A longer timeout would only move the limit, and the holder's silence would run into the command's 15 s.
+The tests are `--slow-trim` and `layer_space::creates_snapshot_after_discard_that_delays_it_beyond_drain_timeout`.
 
 ## Open
 

@@ -189,6 +189,7 @@ fn classify_refusal(error: &ControlError) -> ErrorCode {
         | E::StateLost { .. }
         | E::BeingDeleted { .. }
         | E::GatewaysSilent { .. }
+        | E::DiscardRunning { .. }
         | E::WritesStalled { .. } => ErrorCode::Unavailable,
     }
 }

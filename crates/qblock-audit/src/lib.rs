@@ -19,6 +19,18 @@ pub fn set_output(write_line: impl Fn(&[u8]) + Send + Sync + 'static) {
     OUTPUT.set(Box::new(write_line)).ok();
 }
 
+/// Returns whether [`set_output`] was called.
+pub fn is_enabled() -> bool {
+    OUTPUT.get().is_some()
+}
+
+/// Passes a line that an [`Event`] has formatted to the output.
+pub fn write_line(line: &str) {
+    if let Some(write_line) = OUTPUT.get() {
+        write_line(line.as_bytes());
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
@@ -104,25 +116,27 @@ impl Event {
     }
 
     pub fn record(&self, outcome: Outcome) {
-        self.write_line(outcome, None);
+        write_line(&self.format_outcome(outcome));
     }
 
     pub fn record_error(&self, outcome: Outcome, error: impl Display) {
-        self.write_line(outcome, Some(error.to_string()));
+        write_line(&self.format_line(SystemTime::now(), outcome, Some(error.to_string())));
     }
 
     pub fn record_result<T>(&self, result: Result<T, &ControlError>) {
-        match result {
-            Ok(_) => self.record(Outcome::Ok),
-            Err(error) if error.is_denial() => self.record_error(Outcome::Denied, error),
-            Err(error) => self.record_error(Outcome::Failed, error),
-        }
+        write_line(&self.format_result(result));
     }
 
-    fn write_line(&self, outcome: Outcome, error: Option<String>) {
-        if let Some(write_line) = OUTPUT.get() {
-            write_line(self.format_line(SystemTime::now(), outcome, error).as_bytes());
-        }
+    /// Returns the line that [`Self::record`] would write now.
+    pub fn format_outcome(&self, outcome: Outcome) -> String {
+        self.format_line(SystemTime::now(), outcome, None)
+    }
+
+    /// Returns the line that [`Self::record_result`] would write now.
+    pub fn format_result<T>(&self, result: Result<T, &ControlError>) -> String {
+        let Err(error) = result else { return self.format_outcome(Outcome::Ok) };
+        let outcome = if error.is_denial() { Outcome::Denied } else { Outcome::Failed };
+        self.format_line(SystemTime::now(), outcome, Some(error.to_string()))
     }
 
     fn format_line(&self, time: SystemTime, result: Outcome, error: Option<String>) -> String {

@@ -24,6 +24,9 @@ use crate::volume_state::VolumeState;
 
 /// Cost of the started reads of one volume, and that of its started writes.
 const MAX_STARTED_BYTES: usize = 8 << 20;
+/// A write's payload counts at this fraction, so that one volume keeps the disks busy while its writes
+/// wait for their slowest members. See `journal/closed-loop-writes.md`.
+const WRITE_PAYLOAD_DIVISOR: usize = 2;
 /// A volume that was idle for this long may use that time's allowance at once.
 const BURST_DURATION: Duration = Duration::from_millis(250);
 /// Interval at which a request that waits for the rate limits checks whether it is abandoned.
@@ -41,8 +44,9 @@ pub(crate) struct RequestCost {
 
 impl RequestCost {
     pub fn from_transfer(is_write: bool, length_bytes: usize) -> Self {
-        let (transfer_bytes, work_bytes) = (length_bytes as u64, MESSAGE_COST_BYTES + length_bytes);
-        Self { is_write, request_count: 1, transfer_bytes, work_bytes }
+        let divisor = if is_write { WRITE_PAYLOAD_DIVISOR } else { 1 };
+        let work_bytes = MESSAGE_COST_BYTES + length_bytes / divisor;
+        Self { is_write, request_count: 1, transfer_bytes: length_bytes as u64, work_bytes }
     }
 
     /// A discard transfers nothing, but reads and writes a record for each block.
@@ -319,7 +323,7 @@ impl VolumeState {
 
 #[cfg(test)]
 mod tests {
-    use super::{Duration, Instant, RateLimiter, RequestCost, VolumeLimits};
+    use super::{Duration, Instant, Lane, RateLimiter, RequestCost, VolumeLimits};
 
     const MIB: usize = 1 << 20;
 
@@ -339,6 +343,18 @@ mod tests {
             }
         }
         count
+    }
+
+    #[test]
+    fn starts_twice_as_many_large_writes_as_reads() {
+        let counts = [false, true].map(|is_write| {
+            let (lane, cost) = (Lane::default(), RequestCost::from_transfer(is_write, MIB));
+            let start_request =
+                || lane.has_capacity().then(|| lane.start_request(cost.work_bytes, &(0..1)));
+            Vec::from_iter(std::iter::from_fn(start_request)).len()
+        });
+
+        assert_eq!(counts, [8, 16]);
     }
 
     #[test]

@@ -27,7 +27,7 @@ const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 /// time for which a command waits for the controllers.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time after a failed drain in which the controllers' repeated request is refused without another.
-const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(3);
+pub(crate) const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// No holder reaches this sequence.
 const FIRST_COPY_SEQUENCE: u64 = 1 << 48;
 
@@ -68,6 +68,8 @@ pub(crate) struct AttachmentState {
     /// The discards that consist of several writes. A snapshot between two of them would share the
     /// remaining blocks, whose tombstones would then need space (R2).
     pub divided_discards: PendingSet,
+    /// The end of the latest part of one of them.
+    discard_progress_time: Cell<Option<Instant>>,
     /// Shared by all who wait for `drain_lock`, because the controllers repeat their request.
     drain_deadline: Cell<Option<Instant>>,
     /// Held by the one write that calls the controllers.
@@ -87,6 +89,13 @@ pub(crate) struct AttachmentState {
 impl AttachmentState {
     pub fn get_latest(&self) -> Option<Rc<Attachment>> {
         self.latest.borrow().clone()
+    }
+
+    /// Call it after each part of a discard.
+    pub fn record_discard_progress(&self) {
+        if !self.divided_discards.is_empty() {
+            self.discard_progress_time.set(Some(Instant::now()));
+        }
     }
 }
 
@@ -453,18 +462,28 @@ impl VolumeState {
         drain_deadline.set(Some(deadline));
         let divided_discards = &self.attachment.divided_discards;
         let acquire_lock = async {
-            let mut guard = drain_lock.write().await;
-            while !divided_discards.is_empty() && mode != DetachMode::RenewUncleanly {
-                drop(guard);
-                divided_discards.wait_for_earlier_operations().await;
-                guard = drain_lock.write().await;
+            if mode == DetachMode::RenewUncleanly {
+                return drain_lock.write().await;
             }
-            guard
+            loop {
+                divided_discards.wait_for_earlier_operations().await;
+                let guard = drain_lock.write().await;
+                if divided_discards.is_empty() {
+                    return guard;
+                }
+            }
         };
         let guard = (timeout_at(deadline, acquire_lock).await)
             .map_err(|_| VolumeError::DrainTimedOut { timeout: DRAIN_TIMEOUT })?;
         drain_deadline.take();
         Ok(guard)
+    }
+
+    /// Returns whether a divided discard has made progress during the drain that has just timed out.
+    pub fn has_discard_delayed_drain(&self) -> bool {
+        let AttachmentState { discard_progress_time, drain_deadline, .. } = &self.attachment;
+        (discard_progress_time.get().zip(drain_deadline.get()))
+            .is_some_and(|(progress_time, deadline)| deadline < progress_time + DRAIN_TIMEOUT)
     }
 
     async fn send_detach(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::join5;
 use qblock_protocol::message::control::{
-    Connections, ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT,
-    OpenTargets, PollReply, PollSession, RenewSession, ReportConnections,
+    Connections, ControlError, DeclineRelease, DeferSeal, HolderAction, HolderRequest,
+    MAX_CONTROL_WAIT, OpenTargets, PollReply, PollSession, RenewSession, ReportConnections,
 };
 use qblock_protocol::{NodeMode, VolumeEntry, VolumeId, guard};
 use tokio::sync::Notify;
@@ -223,6 +223,10 @@ impl Session {
         let result = volume.end_attachment(attach_epoch, mode).await;
         if action == HolderAction::Seal && matches!(result, Err(VolumeError::DrainTimedOut { .. }))
         {
+            if volume.has_discard_delayed_drain() {
+                let request = DeferSeal { holder: self.context.holder.clone(), request_id };
+                return Ok(self.context.cluster.call_controller(&request).await??);
+            }
             self.decline_release(request_id, self.list_suspected_nodes()).await?;
         }
         result

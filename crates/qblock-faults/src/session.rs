@@ -157,7 +157,11 @@ impl<'a> Session<'a> {
                 (Outcome::Refused, "eperm")
             }
             Err((Some(ErrorCode::Io), error))
-                if is_io_error_allowed(&error, start_time.elapsed()) =>
+                if is_io_error_allowed(
+                    &error,
+                    start_time.elapsed(),
+                    self.recorder.has_several_writers(&self.device),
+                ) =>
             {
                 self.recorder.log_event(format_args!("{}: {error}", describe_request()));
                 (Outcome::Indeterminate, "eio")
@@ -251,11 +255,12 @@ impl Drop for SentWrite<'_> {
 }
 
 /// No fault outlasts the quorum timeout, so only a fence or absent controllers can fail a write.
-fn is_io_error_allowed(error: &ClientError, duration: Duration) -> bool {
+fn is_io_error_allowed(error: &ClientError, duration: Duration, has_several_writers: bool) -> bool {
     let message = error.to_string();
     // The error of a write without a quorum or certificate can advise starting the controllers.
     let lacks_controllers = message.contains("controller") && !message.contains("group_id=");
     message.contains("was taken over or detached by force")
+        || (has_several_writers && message.contains("took the volume over while it waited"))
         || (lacks_controllers && duration >= ATTACH_TIMEOUT)
 }
 

@@ -23,6 +23,6 @@ pub use error::GatewayError;
 pub use gateway::{Gateway, GatewayConfig};
 pub use local_gateway::LocalGateway;
 pub use reload::{
-    CHECK_OPTION, Executable, Inheritance, ReloadError, SavedGateway, Successor, answer_check,
+    CHECK_OPTION, Executable, Inheritance, PreparedReload, ReloadError, SavedGateway, answer_check,
 };
 pub use worker::WorkerSnapshot;

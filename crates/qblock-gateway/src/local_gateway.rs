@@ -1,12 +1,14 @@
 //! A gateway without threads and listeners, for the deterministic simulator.
 
+use std::cell::Cell;
 use std::io;
 use std::rc::Rc;
 
 use qblock_client::{Client, ClientConfig};
 use qblock_disk::Disk;
+use qblock_encoding::{decode_value, encode_value};
 use qblock_nbd::ByteStream;
-use qblock_quorum::Cluster;
+use qblock_quorum::{Cluster, StateCheckpoint};
 use tokio::task::spawn_local;
 use tokio_util::sync::CancellationToken;
 
@@ -22,6 +24,8 @@ pub struct LocalGateway<S> {
     pool: WorkerPool<S>,
     claim_file: ClaimFile,
     shutdown: CancellationToken,
+    /// From the start of the latest reload.
+    checkpoint: Cell<Option<StateCheckpoint>>,
 }
 
 impl<S: ByteStream> LocalGateway<S> {
@@ -51,6 +55,7 @@ impl<S: ByteStream> LocalGateway<S> {
             pool: WorkerPool { workers: vec![handle], assignments },
             claim_file,
             shutdown,
+            checkpoint: Cell::new(None),
         })
     }
 
@@ -61,12 +66,17 @@ impl<S: ByteStream> LocalGateway<S> {
     /// Starts a reload. Unless the process ends, [`Self::resume_connections`] must follow.
     pub async fn pause_connections(&self) -> Result<(), ReloadError> {
         self.pool.check_leader().await?;
+        self.checkpoint.replace(Some(self.client().cluster().create_checkpoint()));
         self.pool.pause_connections().await
     }
 
     /// After a success, the caller must end the process before any of its tasks runs.
     pub fn save_state(&self) -> Result<WorkerSnapshot<S>, ReloadError> {
-        self.worker.save_state()
+        let checkpoint = self.checkpoint.take().expect("the connections are paused");
+        let snapshot = self.worker.save_state(&checkpoint)?;
+        let bytes = encode_value(&checkpoint);
+        let load_checkpoint = move || decode_value(&bytes).expect("this build has encoded it");
+        Ok(WorkerSnapshot { checkpoint: Some(Box::new(load_checkpoint)), ..snapshot })
     }
 
     pub async fn resume_connections(&self) {

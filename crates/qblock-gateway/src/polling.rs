@@ -10,7 +10,8 @@ use qblock_rpc::Poller;
 use tokio::time::Instant;
 
 /// Longest time from a reply to the next request, and from that to its reply, that is polled.
-const MAX_CLIENT_TIME: Duration = Duration::from_micros(200);
+/// A client takes about 200 µs to wake up and to fill and send a block.
+const MAX_CLIENT_TIME: Duration = Duration::from_micros(500);
 /// The write of a block on a fast disk fits. The wake-ups are a small part of a slower request.
 const MAX_SERVICE_TIME: Duration = Duration::from_micros(2500);
 /// Polling starts at half of this score. It rises by 1 for each wait within its limit.
@@ -88,8 +89,8 @@ mod tests {
     #[test]
     fn polls_only_while_one_client_sends_each_request_soon_after_fast_reply() {
         let (predictor, now) = (&mut WaitPredictor::default(), &mut Instant::now());
-        let synchronous = [(80, 1), (250, -1)];
-        let slow_client = [(300, 1), (100, -1)];
+        let synchronous = [(250, 1), (250, -1)];
+        let slow_client = [(600, 1), (100, -1)];
         let slow_cluster = [(80, 1), (3000, -1)];
         let concurrent = [(10, 1), (10, 1), (10, -1), (10, -1)];
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use qblock_client::StoredClaim;
 use qblock_encoding::schema::Schema;
 use qblock_gateway::SavedGateway;
+use qblock_quorum::StateCheckpoint;
 
 #[test]
 fn stores_claims_as_in_golden_schema() {
@@ -16,8 +17,9 @@ fn stores_claims_as_in_golden_schema() {
 
 #[test]
 fn saves_reloading_gateway_as_in_golden_schema() {
-    let mut schema = Schema::default();
+    let mut schema = Schema::new(&["StateUpdate"]);
     schema.add_stored_type::<SavedGateway>("gateway");
+    schema.add_stored_type::<StateCheckpoint>("checkpoint");
 
     schema.assert_golden_file(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/reload.schema"));
 }

@@ -123,8 +123,7 @@ impl LocalProcess {
     /// Returns `None` if the process is not running.
     pub fn read_process_id(&self) -> Option<Pid> {
         let text = fs::read_to_string(self.directory.join("pid")).ok()?;
-        let process_id = text.trim().parse().ok().filter(|&process_id| process_id > 0)?;
-        Pid::from_raw(process_id).filter(|_| self.is_running())
+        parse_process_id(&text).filter(|_| self.is_running())
     }
 
     /// Has no effect if the process is not running.
@@ -190,5 +189,21 @@ impl LocalProcess {
             .spawn()
             .with_context(|| format!("cannot start {} from {executable:?}", self.name))?;
         write_pid_file(&format!("{}\n", child.id().expect("the child has not been awaited")))
+    }
+}
+
+/// While a pid file is being overwritten, the rest of the previous ID follows its first line.
+fn parse_process_id(text: &str) -> Option<Pid> {
+    Pid::from_raw(text.lines().next()?.parse().ok().filter(|&process_id| process_id > 0)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Pid, parse_process_id};
+
+    #[test]
+    fn ignores_rest_of_previous_process_id() {
+        assert_eq!(parse_process_id("12345\n"), Pid::from_raw(12345));
+        assert_eq!(parse_process_id("\n2345\n"), None);
     }
 }

@@ -65,4 +65,6 @@ pub struct NodeCounters {
     pub permitted_skip_count: u64,
     /// Searches among the layers of a block, by reads and for reachability.
     pub examined_layer_count: u64,
+    /// Entries that were read from the index to list a volume's stripes, or to find its unreachable layers.
+    pub scanned_entry_count: u64,
 }

@@ -242,10 +242,9 @@ async fn call_leader(
 }
 
 /// Returns the revision of the reply's update.
-fn apply_reply(sender: &HeartbeatSender, reply: HeartbeatReply) -> Revision {
+fn apply_reply(sender: &HeartbeatSender, mut reply: HeartbeatReply) -> Revision {
     let replica = &*sender.replica;
-    let whole_state = reply.encoded_state.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-    let update: StateUpdate = whole_state.unwrap_or(reply.update);
+    let update = reply.take_update();
     let revision = update.revision;
     replica.cluster.merge_state(update);
     let quota_bytes = replica.config.description.quota_bytes;

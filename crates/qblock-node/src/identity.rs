@@ -148,7 +148,16 @@ impl Identity {
     }
 
     /// Returns whether this node may vote on the blocks of `group` (R7, R9).
+    ///
+    /// A restore can have erased the activation of `group.change`, and later votes with the joining node.
     pub fn may_vote(&self, group: &GroupEntry) -> bool {
+        self.is_trusted_voter(group)
+            && (group.change.filter(|_| guard!("R9.vote-needs-joining-node")))
+                .is_none_or(|change| self.is_confirmed() || self.is_compared(change.joining))
+    }
+
+    /// Returns whether this node is a voter of `group` that may vote on its change.
+    pub fn is_trusted_voter(&self, group: &GroupEntry) -> bool {
         self.get_member().is_some_and(|member| group.is_voter(member))
             && self.is_trusted_member(&group.members)
     }

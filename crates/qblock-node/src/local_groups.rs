@@ -55,6 +55,10 @@ impl LocalGroups {
         self.entries.iter().map(|(&group_id, &group)| (group_id, group))
     }
 
+    pub fn iter_change_ids(&self) -> impl Iterator<Item = ChangeId> {
+        self.changing_ids.iter().map(|group_id| (*group_id, self.entries[group_id].epoch))
+    }
+
     pub fn replica_sets(&self) -> &BTreeMap<ReplicaSet, BTreeSet<GroupId>> {
         &self.replica_sets
     }

@@ -80,6 +80,7 @@ impl Replica {
                 journal: journal.clone(),
                 counters: counters.clone(),
                 events: events.clone(),
+                sweep_bases: RefCell::default(),
             },
             comparisons: RefCell::default(),
             checked_revisions: RefCell::new(CheckedRevisions::new(journal.get_checked_revision())),

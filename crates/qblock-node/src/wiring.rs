@@ -87,6 +87,9 @@ impl Subsystems {
                 report.wait_reasons.extend(limits.describe_wait())
             })
             .add_section(&rows, |rows, report| report.wait_reasons.extend(rows.describe_wait()))
+            .add_section(&acceptor, |acceptor, report| {
+                report.wait_reasons.extend(acceptor.describe_wait())
+            })
             .add_section(&missing_copies, MissingCopies::extend_report)
             .add_section(&replica, |replica, report| replica.space.extend_report(report))
             .add_section(&repairer, PayloadRepairer::extend_report)

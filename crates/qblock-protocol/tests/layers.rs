@@ -77,3 +77,22 @@ fn ends_merged_chain_above_next_snapshot() {
         }
     }
 }
+
+#[test]
+fn lists_layers_that_exactly_one_of_two_chains_has() {
+    for volume in list_volumes() {
+        let head = volume.head_layer_id;
+        let layer_ids = || (0..=head.get()).map(LayerId::new);
+        for top_ids in layer_ids().flat_map(|other| [[head, other], [other, head]]) {
+            let is_differing = |&id: &LayerId| {
+                volume.is_in_chain(id, top_ids[0]) != volume.is_in_chain(id, top_ids[1])
+            };
+
+            let ranges = volume.list_differing_layers(top_ids);
+
+            let actual = layer_ids().filter(|id| ranges.iter().any(|range| range.contains(id)));
+            assert!(actual.eq(layer_ids().filter(is_differing)), "top_ids={top_ids:?} {volume:?}");
+            assert!(ranges.iter().all(|range| !range.is_empty()), "ranges={ranges:?}");
+        }
+    }
+}

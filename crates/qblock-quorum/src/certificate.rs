@@ -21,13 +21,9 @@ use qblock_protocol::{Member, NodeId, guard, is_majority};
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
 
+use crate::host_latency::{MIN_THIRD_VOTE_DELAY, compute_third_vote_delay};
 use crate::{CertificateError, Cluster, is_covered};
 
-/// After its second vote, a decision waits for the third as long as it has taken so far, within these
-/// bounds. It then stores the voters' positions, and takes whichever completes first. Their syncs
-/// would add to a queue of the disks, and so to an overload; see `journal/third-vote.md`.
-const THIRD_VOTE_DELAY: (Duration, Duration) =
-    (Duration::from_millis(6), Duration::from_millis(300));
 /// A member whose silence began this long before a decision is not awaited.
 const MAX_AWAITED_SILENCE: Duration = Duration::from_millis(25);
 
@@ -202,11 +198,14 @@ impl Cluster {
             (
                 self.is_node_suspected(node_id) || self.get_holder_silence(node_id) > hedge_delay,
                 // The third member, whose late vote is the reason for this request, can be a witness.
-                silence > Some(THIRD_VOTE_DELAY.0),
+                silence > Some(MIN_THIRD_VOTE_DELAY),
                 !self.has_queued_positions(node_id),
+                self.get_host_latency(node_id),
             )
         });
         let mut missing_count = guard!("R20.witness-majority", node_ids.len() / 2 + 1, else 1);
+        let hedge_delay =
+            hedge_delay.max(self.compute_late_reply_delay(&node_ids[..missing_count]));
         let mut remaining_ids = node_ids.into_iter();
         let store_position = |node_id| self.store_position(node_id, voter.to_witness());
         let mut calls: FuturesUnordered<_> =
@@ -243,15 +242,20 @@ impl Cluster {
     }
 
     /// Call it at the second vote of a decision that started at `start_time`. Returns the time until
-    /// which it waits only for the vote of `third_id`, or `None` if that node is not responding.
+    /// which it waits only for the vote of `third_id`, or `None` if that node is slow or not responding.
+    /// The decision then stores the positions of `voter_ids`, and takes whichever completes first.
     pub fn compute_third_vote_deadline(
         &self,
+        voter_ids: impl Iterator<Item = NodeId>,
         third_id: NodeId,
         start_time: Instant,
     ) -> Option<Instant> {
         let connection = self.get_connection(third_id).filter(|it| it.is_ready())?;
-        let (now, (min_delay, max_delay)) = (Instant::now(), THIRD_VOTE_DELAY);
-        let deadline = now + (now - start_time).clamp(min_delay, max_delay);
+        let now = Instant::now();
+        let voter_latency = voter_ids.map(|node_id| self.get_host_latency(node_id)).max()?;
+        let third_latency = self.get_host_latency(third_id);
+        let deadline =
+            now + compute_third_vote_delay(now - start_time, voter_latency, third_latency)?;
         // A node that owed a reply long before this decision is unlikely to send this one soon.
         let silence_start_time = connection.rpc().get_flow_status().silence_start_time;
         let is_silent =

@@ -18,6 +18,7 @@ use tokio::sync::futures::Notified;
 use crate::Backoff;
 use crate::commit::CommitQueue;
 use crate::controller_pool::ControllerPool;
+use crate::host_latency::HostLatencies;
 use crate::leader_positions::LeaderPositions;
 use crate::node_pool::NodePool;
 use crate::outage::Outages;
@@ -80,6 +81,7 @@ pub struct Cluster {
     pub(crate) controllers: RefCell<ControllerPool>,
     pub(crate) commits: RefCell<CommitQueue>,
     pub(crate) position_queues: RefCell<PositionQueues>,
+    pub(crate) host_latencies: RefCell<HostLatencies>,
     pub(crate) leader_positions: RefCell<LeaderPositions>,
     /// Moving average of the time until a majority has answered a read.
     pub(crate) read_latency: Cell<Duration>,
@@ -108,6 +110,7 @@ impl Cluster {
             controllers: RefCell::new(ControllerPool::new(&config.controller_addresses)),
             commits: RefCell::default(),
             position_queues: RefCell::default(),
+            host_latencies: RefCell::default(),
             leader_positions: RefCell::default(),
             read_latency: Cell::default(),
             group_refreshes: RefCell::default(),
@@ -150,6 +153,12 @@ impl Cluster {
         self.state_observers.borrow().iter().for_each(|observe| observe(&applied));
         self.state_changed.notify_waiters();
         true
+    }
+
+    /// Fills an empty cache without a merge, and so without calling the observers.
+    pub(crate) fn install_state(&self, state: ClusterState) {
+        self.network.raise_cluster_version(state.cluster_version());
+        self.state.replace(state);
     }
 
     /// Empties the state and forgets all nodes, unless they belong to `history_id`.

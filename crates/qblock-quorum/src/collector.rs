@@ -82,6 +82,7 @@ struct ResultSender<T> {
     inbox: Rc<Inbox<T>>,
     member: Member,
     call_index: u32,
+    start_time: Instant,
 }
 
 impl CallHandle {
@@ -162,7 +163,7 @@ impl<T> Votes<T> {
         }
         inbox.results.borrow_mut().retain(|(other, _)| *other != member);
         let call_index = inbox.call_count.replace(inbox.call_count.get() + 1);
-        ResultSender { inbox, member, call_index }
+        ResultSender { inbox, member, call_index, start_time: Instant::now() }
     }
 
     /// Returns the position that a certificate for the votes of `member` must store.
@@ -300,7 +301,9 @@ impl<T> Votes<T> {
         let voters = [0, 1].map(|index| self.get_position(granted[index].0));
         let group_id = self.inbox.header.group_id;
         let third_id = self.inbox.calls.borrow().first().map(|call| call.member.node_id);
-        let deadline = third_id.and_then(|id| cluster.compute_third_vote_deadline(id, start_time));
+        let voter_ids = voters.iter().map(|voter| voter.member.node_id);
+        let deadline =
+            third_id.and_then(|id| cluster.compute_third_vote_deadline(voter_ids, id, start_time));
         let mut receive_third = async || {
             let (member, vote) = self.receive_vote().await?;
             Some((member, get_result(vote).ok()?))
@@ -394,6 +397,7 @@ impl<T> ResultSender<T> {
     fn send_result(&self, result: Result<Vote<T>, CallError>) {
         self.take_call().expect("a cancelled call has no result");
         let result = result.map(|vote| {
+            self.inbox.cluster.record_latency(self.member.node_id, self.start_time.elapsed());
             self.inbox.record_position(VoterPosition::from_vote(self.member, &vote));
             vote.value
         });

@@ -65,21 +65,6 @@ impl Cluster {
         self.proofs.borrow().select_updates(volume_ids.iter().copied().map(EntryId::Volume))
     }
 
-    /// Returns the cached state without a signature, and then its proofs.
-    pub fn save_state(&self) -> Vec<SignedUpdate> {
-        let mut updates = self.proofs.borrow().list_updates();
-        updates.sort_unstable_by(|first, second| first.message.cmp(&second.message));
-        updates.insert(0, SignedUpdate::new(&self.state().create_update(Revision::ZERO), |_| None));
-        updates
-    }
-
-    /// Gives an empty cache the result of [`Self::save_state`].
-    pub fn restore_state(&self, updates: Vec<SignedUpdate>) {
-        let mut updates = updates.into_iter();
-        self.merge_state(updates.next().unwrap_or_default().decode());
-        updates.for_each(|proof| _ = self.merge_signed_state(proof));
-    }
-
     /// Returns whether this process has a gateway's certificate.
     pub fn is_gateway(&self) -> bool {
         self.network.is_gateway()

@@ -4,6 +4,7 @@
 
 mod backoff;
 mod certificate;
+mod checkpoint;
 mod cluster;
 mod collector;
 mod commit;
@@ -11,6 +12,7 @@ mod controller_pool;
 mod controller_relay;
 mod error;
 mod exchange;
+mod host_latency;
 mod leader_positions;
 mod link_probe;
 mod lost_version;
@@ -33,6 +35,7 @@ mod vote;
 
 pub use backoff::{Backoff, FailurePeriod, RetryDeadline, RetryDelay};
 pub use certificate::{Certificate, VoterPosition, WitnessPolicy};
+pub use checkpoint::StateCheckpoint;
 pub use cluster::{Cluster, ClusterConfig};
 pub use collector::{VoteCondition, VoteSubscription, Votes};
 pub use error::{CallError, CertificateError, ControllersUnavailable, QuorumError};

@@ -112,8 +112,10 @@ impl Cluster {
             (mem::take(&mut queue.positions), mem::take(&mut queue.senders))
         };
         let request = StorePositions { history_id: self.state().history_id(), positions };
+        let start_time = Instant::now();
         let reply = self.call_node(holder_id, &request).await;
         if reply.is_ok() {
+            self.record_latency(holder_id, start_time.elapsed());
             self.position_queues.borrow_mut().get_mut(&holder_id)?.progress_time = Instant::now();
         }
         for (index, senders) in senders.into_iter().enumerate() {

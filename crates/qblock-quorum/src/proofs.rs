@@ -7,6 +7,7 @@ use qblock_protocol::{
     ClusterState, EntryId, EntryVersion, Revision, SignedUpdate, StateUpdate, VolumeEntry, guard,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 /// An update is kept while one of its entries is current. Once the kept updates exceed twice the
 /// whole state by this size, the whole state is fetched again, which replaces them all.
@@ -44,6 +45,16 @@ pub(crate) struct Proofs {
     pub is_renewal_scheduled: bool,
 }
 
+/// [`Proofs`] in a form that is restored without decoding an update.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SavedProofs {
+    /// Each distinct update, with the entries of which it is the proof.
+    updates: Vec<(SignedUpdate, Vec<EntryId>)>,
+    /// The volumes whose proof is a delta.
+    delta_ids: Vec<EntryId>,
+    whole_bytes: usize,
+}
+
 impl Proofs {
     /// Makes `update` the proof of those `versions` that `state` has after merging it.
     pub fn insert_update(
@@ -77,10 +88,42 @@ impl Proofs {
         release_update(update);
     }
 
-    /// Returns the distinct proofs, in no particular order.
-    pub fn list_updates(&self) -> Vec<SignedUpdate> {
-        let updates = FxHashMap::from_iter(self.updates.values().map(|it| (Rc::as_ptr(it), it)));
-        updates.into_values().map(|update| SignedUpdate::clone(update)).collect()
+    pub fn save_proofs(&self) -> SavedProofs {
+        let mut updates = FxHashMap::default();
+        for (&entry_id, update) in &self.updates {
+            let create_item = || (SignedUpdate::clone(update), Vec::new());
+            updates.entry(Rc::as_ptr(update)).or_insert_with(create_item).1.push(entry_id);
+        }
+        let mut updates = Vec::from_iter(updates.into_values());
+        // The order of addresses would differ between two runs of a simulated schedule.
+        updates.sort_unstable_by_key(|(_, entry_ids)| entry_ids[0]);
+        let delta_ids = self.base_volumes.keys().copied().collect();
+        SavedProofs { updates, delta_ids, whole_bytes: self.whole_bytes }
+    }
+
+    /// `state` must be the one from the time of [`Self::save_proofs`].
+    pub fn restore_proofs(saved: SavedProofs, state: &ClusterState) -> Self {
+        let SavedProofs { updates, delta_ids, whole_bytes } = saved;
+        let mut proofs = Self { whole_bytes, ..Self::default() };
+        proofs.updates.reserve(updates.iter().map(|(_, entry_ids)| entry_ids.len()).sum());
+        for (update, entry_ids) in updates {
+            proofs.kept_bytes += update.count_bytes();
+            let update = Rc::new(update);
+            proofs.updates.extend(entry_ids.into_iter().map(|entry_id| (entry_id, update.clone())));
+        }
+        proofs.base_volumes.extend(delta_ids.into_iter().filter_map(|entry_id| match entry_id {
+            EntryId::Volume(volume_id) => Some((entry_id, state.get_volume(volume_id)?.clone())),
+            _ => None,
+        }));
+        proofs
+    }
+
+    /// Returns the distinct proofs that share no allocation with `saved`, in no particular order.
+    pub fn list_updates_outside(&self, saved: &SavedProofs) -> Vec<SignedUpdate> {
+        let mut addresses =
+            FxHashSet::from_iter(saved.updates.iter().map(|(update, _)| update.message.as_ptr()));
+        let updates = self.updates.values().filter(|it| addresses.insert(it.message.as_ptr()));
+        updates.map(|update| SignedUpdate::clone(update)).collect()
     }
 
     pub fn needs_whole_state(&self) -> bool {

@@ -30,8 +30,9 @@ pub struct StoreConfig {
     pub snapshot_area_bytes: u64,
     /// Minimum size of the overwrite share and of the write-back share of the recovery reserve.
     pub reserve_share_slots: u32,
-    /// Number of slots by which the data file grows at once.
+    /// Number of slots by which the data file grows at once, at least and at most.
     pub growth_step_slots: u32,
+    pub max_growth_step_slots: u32,
     /// Rows that an empty store allocates if its quota has them; the rest follow its first key. Only
     /// allocated rows can be granted to partners, because another program may fill the filesystem.
     pub preallocated_rows: u32,
@@ -55,6 +56,8 @@ impl StoreConfig {
         let log_bytes = (quota_bytes / 320).clamp(small_log_bytes, 256 * MIB) / MIB * MIB;
         let map_bytes = (u64::from(group_count) * SNAPSHOT_BYTES_PER_GROUP).min(quota_bytes / 8);
         let small_area_bytes = (quota_bytes / 32).clamp(MIB, 2 * MIB).max(map_bytes);
+        let compute_step_slots =
+            |divisor: u64| (quota_bytes / divisor / BLOCK_BYTES as u64).clamp(16, 1024) as u32;
         Self {
             cluster_id,
             group_count,
@@ -65,7 +68,8 @@ impl StoreConfig {
             snapshot_area_bytes: (quota_bytes / 4096).min(64 * MIB).max(small_area_bytes) / MIB
                 * MIB,
             reserve_share_slots: 32,
-            growth_step_slots: (quota_bytes / 128 / BLOCK_BYTES as u64).clamp(16, 1024) as u32,
+            growth_step_slots: compute_step_slots(128),
+            max_growth_step_slots: compute_step_slots(32),
             // 128 MiB, of which each partner can fill a third with the keys of 16 GiB.
             preallocated_rows: 3 << 18,
             max_pending_versions: 16,
@@ -91,6 +95,7 @@ impl StoreConfig {
             snapshot_area_bytes: 64 * KIB,
             reserve_share_slots: 4,
             growth_step_slots: 8,
+            max_growth_step_slots: 8,
             preallocated_rows: 12_000,
             table_cache_bytes: 8 * KIB,
             payload_cache_bytes: 64 * KIB,

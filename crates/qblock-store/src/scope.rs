@@ -1,8 +1,8 @@
 //! Sets of keys that can be listed, and the digests that tell which sets differ between nodes.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use qblock_protocol::{BlockKey, BlockState, GroupId, RecordKind, StripeIndex, VolumeId};
+use qblock_protocol::{BlockKey, BlockState, GroupId, LayerId, RecordKind, StripeIndex, VolumeId};
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
@@ -18,6 +18,9 @@ pub enum Scope {
     GroupVolume(GroupId, VolumeId),
     /// The volume's entries in the stripe range, in required and surplus groups.
     Volume(VolumeId, Range<StripeIndex>),
+    /// Like `Volume`, for only the stripes that have an entry in one of the layer ranges, which must be nonempty
+    /// and exclude layer 0. It has those stripes' entries of all layers, and visits no other stripe.
+    LayerStripes(VolumeId, Vec<RangeInclusive<LayerId>>, Range<StripeIndex>),
     /// Entries of required groups that are not known committed, or have prepared a ballot above the
     /// accepted one.
     Pending,

@@ -5,7 +5,7 @@ use std::pin::Pin;
 
 use anyhow::Result;
 use qblock_console::listen_for_signals;
-use qblock_gateway::{Executable, Gateway, ReloadError, Successor};
+use qblock_gateway::{Executable, Gateway, PreparedReload, ReloadError};
 use sd_notify::NotifyState;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -35,10 +35,10 @@ impl GatewaySignals {
     /// Accepts connections and performs the reloads, until the gateway is to stop.
     pub async fn run_until_termination(mut self, gateway: &Gateway) {
         let run_reloads = async {
-            while let Some(successor) =
-                gateway.accept_until(self.reloads.wait_for_successor(gateway)).await
+            while let Some(prepared) =
+                gateway.accept_until(self.reloads.prepare_next_reload(gateway)).await
             {
-                report_failure(&gateway.reload(successor).await);
+                report_failure(&gateway.reload(prepared).await);
             }
         };
         tokio::select! {
@@ -51,7 +51,7 @@ impl GatewaySignals {
 
 impl ReloadRequests {
     /// Returns `None` once the gateway's terminal has closed.
-    async fn wait_for_successor(&mut self, gateway: &Gateway) -> Option<Successor> {
+    async fn prepare_next_reload(&mut self, gateway: &Gateway) -> Option<PreparedReload> {
         loop {
             self.hangups.recv().await;
             if self.has_terminal && !stderr().is_terminal() {
@@ -59,7 +59,7 @@ impl ReloadRequests {
             }
             tracing::info!("reloading");
             match gateway.prepare_reload(&self.executable).await {
-                Ok(successor) => return Some(successor),
+                Ok(prepared) => return Some(prepared),
                 Err(error) => report_failure(&error),
             }
         }

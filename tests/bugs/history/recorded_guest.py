@@ -80,6 +80,7 @@ class Guest:
         self.max_latency_seconds, self.snapshot_time, self.export_bytes = 0.0, 0.0, 0
         self.connection_time, self.pending_trim_count = 0.0, 0
         self.delayed_request: Request | None = None
+        self.next_endpoint: tuple[str, int] | None = None
         self.is_stopping = False
         self.thread = threading.Thread(target=self.run_connections, daemon=True)
         self.thread.start()
@@ -138,7 +139,10 @@ class Guest:
             if self.is_stopping and not self.requests:
                 self.verify_volume(handle)
                 return handle.shutdown()
-            while len(self.requests) < self.get_queue_depth() and not self.is_stopping:
+            if self.next_endpoint and not self.requests:
+                self.endpoint, self.next_endpoint = self.next_endpoint, None
+                break
+            while len(self.requests) < self.get_queue_depth() and not (self.is_stopping or self.next_endpoint):
                 self.submit_request(handle, self.choose_request())
             handle.poll(50)
             if handle.aio_is_dead() or handle.aio_is_closed():

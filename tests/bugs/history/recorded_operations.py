@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """Records guests on a full cluster during operations and faults, and checks each reply against docs/guarantees.md.
 
-Usage: recorded_operations.py SCENARIO [SECONDS [SEED]]. The seed fixes the faults, but not their timing.
+Usage: recorded_operations.py SCENARIO [SECONDS [SEED [NODE_COUNT]]]. The seed fixes the faults, but not their timing.
 The scenario `upgrade` starts with the executable in QBLOCK_PREVIOUS, and `control` injects no fault.
 """
 
+import collections
 import contextlib
 import glob
 import math
@@ -20,6 +21,7 @@ from collections.abc import Callable, Iterator
 
 import nbd
 from recorded_guest import Guest, Reader, RequestError, read_blocks
+from recorded_second_site import SecondSite
 from separate_processes import (
     MIB,
     START_TIME,
@@ -32,7 +34,9 @@ from separate_processes import (
     write_file,
 )
 
-NODE_QUOTA, VOLUME_BYTES, IDLE_BYTES, GATEWAY_COUNT = "96M", 4 * MIB, 80 * MIB, 3
+NODE_QUOTA, VOLUME_BYTES, GATEWAY_COUNT = 96 * MIB, 4 * MIB, 3
+# The idle volume takes the usable space of all nodes, except ACTIVE_BYTES.
+USABLE_BYTES_PER_NODE, ACTIVE_BYTES = 28 * MIB, 60 * MIB
 
 
 class Recording:
@@ -43,6 +47,10 @@ class Recording:
         self.allowances: list[tuple[tuple[str, ...], str, list[float]]] = []
         self.snapshots: dict[str, tuple[Guest, list[int], float, float]] = {}
         self.deleted_snapshots: set[str] = set()
+        # Each entry has the arguments of `Guest.check_snapshot`.
+        self.automatic_snapshots: list[tuple[Guest, str, list[int], float, float]] = []
+        self.counts: collections.Counter[str] = collections.Counter()
+        self.second_site: SecondSite | None = None
         self.images: set[str] = set()
         self.gateway_path = f"{cluster.directory}/qblock"
         self.install_executable(cluster.binary)
@@ -51,9 +59,10 @@ class Recording:
                 cluster.update_settings(name, runtime_directory=self.get_runtime_directory(name))
             self.start_process(name)
         cluster.wait_until_healthy()
-        self.idle_content = os.urandom(IDLE_BYTES)
+        self.idle_content = os.urandom(len(cluster.list_names("node")) * USABLE_BYTES_PER_NODE - ACTIVE_BYTES)
         write_file(f"{cluster.directory}/idle.raw", self.idle_content)
         cluster.run_qblock("volume", "import", "idle", f"{cluster.directory}/idle.raw", "--raw")
+        os.unlink(f"{cluster.directory}/idle.raw")
         self.guests = [
             Guest(cluster, f"volume-{index}", VOLUME_BYTES, index % 2, has_id=index < 3, is_filler=False)
             for index in range(5)
@@ -131,7 +140,8 @@ class Recording:
 
     def wait_for_nodes(self) -> None:
         def are_nodes_up() -> bool:
-            return {node["state"] for node in self.cluster.get_json("node", "list") or [{"state": ""}]} == {"up"}
+            states = {node["state"] for node in self.cluster.get_json("node", "list") or [{"state": ""}]}
+            return states <= {"up", "draining", "drained"}
 
         time.sleep(2)
         if not wait_until(are_nodes_up, 90):
@@ -197,10 +207,33 @@ class Recording:
             self.sleep_randomly(1)
             with self.allow_errors(("EIO",), fenced_names):
                 self.send_signal(old_gateway, signal.SIGCONT)
+        self.check_abandoned_connections(guest)
+
+    def check_abandoned_connections(self, guest: Guest) -> None:
         while guest.abandoned_handles:
             with contextlib.suppress(nbd.Error):
                 guest.abandoned_handles.pop().pwrite(b"stale" * 1024, 0)
-                self.add_failure(f"a revoked ID of {guest.name} has written")
+                self.add_failure(f"an earlier connection of {guest.name} has written")
+
+    def migrate_guest(self) -> None:
+        """No error is allowed. The source's connection stays open until the destination has written."""
+        guest, start_time = self.random.choice(self.guests[:3]), time.monotonic()
+        export_name, gateway_index = guest.endpoint[0], 1 - guest.endpoint[1]
+        print_progress("migration of", guest.name)
+        self.run_until_success("volume", "transfer", guest.name, "--to", f"gateway-{gateway_index}")
+        guest.next_endpoint = (export_name, gateway_index)
+        self.wait_for_connections([guest], start_time)
+        write_count = guest.counts["write"]
+        if not wait_until(lambda: guest.counts["write"] > write_count, 70):
+            self.add_failure(f"{guest.name} has not written for 70 s after its migration: {guest.errors[-1:]}")
+        self.check_abandoned_connections(guest)
+        self.counts["migrations"] += 1
+
+    def check_idle_volume(self) -> None:
+        handle = self.cluster.open_export("idle", self.random.randrange(GATEWAY_COUNT))
+        if read_export(handle, len(self.idle_content)) != self.idle_content:
+            self.add_failure("the idle volume has changed")
+        handle.shutdown()
 
     def resize_volume(self) -> None:
         guest, start_time = self.random.choice(self.guests[:-1]), time.monotonic()
@@ -276,6 +309,70 @@ class Recording:
             self.interrupt_process(name, fault)
             self.wait_for_nodes()
 
+    @contextlib.contextmanager
+    def stop_node(self, name: str | None = None) -> Iterator[None]:
+        name = name or self.choose_process("node")
+        with self.allow_errors(("ENOSPC",), self.list_guest_names()):
+            self.kill_process(name, is_reboot=self.random.random() < 0.3)
+            yield
+            self.start_process(name)
+            self.wait_for_nodes()
+
+    def erase_node(self) -> None:
+        with self.stop_node(name := self.choose_process("node")):
+            print_progress("erase", name)
+            shutil.rmtree(f"{self.cluster.directory}/{name}/data")
+
+    def restart_all_nodes(self) -> None:
+        names, is_reboot = self.cluster.list_names("node"), self.random.random() < 0.5
+        with self.allow_errors(("ENOSPC",), self.list_guest_names()):
+            for name in names:
+                self.cluster.processes[name].send_signal(signal.SIGSTOP)
+            for name in names:
+                self.kill_process(name, is_reboot)
+            for name in names:
+                self.start_process(name)
+            self.wait_for_nodes()
+
+    def interrupt_gateway_with_reservations(self) -> None:
+        """The nodes must keep the space of a silent gateway's writes, and free it once that has returned."""
+        index = self.random.randrange(GATEWAY_COUNT)
+        # The reader's gateway fences a silent holder.
+        fenced_names = [guest.name for guest in self.guests[:1] if guest.endpoint[1] == index]
+        with self.allow_errors(("EIO",), fenced_names):
+            self.send_signal(f"gateway-{index}", signal.SIGSTOP)
+            self.random.choice((self.restart_all_nodes, self.interrupt_node, lambda: time.sleep(12)))()
+            if self.random.random() < 0.6:
+                self.restart_gateway(index)
+            else:
+                self.send_signal(f"gateway-{index}", signal.SIGCONT)
+        self.wait_for_progress()
+        if not wait_until(lambda: "keeps space" not in self.cluster.run_qblock("status", check=False).stdout, 60):
+            self.add_failure(f"space is still kept after 60 s: {self.cluster.get_json('status')}")
+
+    def free_filler_space(self) -> None:
+        filler = self.guests[-1]
+        filler.pending_trim_count = len(filler.blocks)
+        wait_until(lambda: not filler.pending_trim_count, 20)
+
+    def stop_node_during_changes(self) -> None:
+        """All blocks must stay readable while one node and all controllers are down, during a drain's changes."""
+        name = self.choose_process("node")
+        print_progress("drain", name)
+        self.free_filler_space()
+        self.run_until_success("node", "drain", name)
+        self.sleep_randomly(2.5)
+        nodes = self.cluster.get_json("node", "list")
+        self.counts["drains"] += 1
+        self.counts["drains with a backlog"] += any(node["change_backlog_count"] for node in nodes)
+        busy_names = [node["name"] for node in nodes if node["change_backlog_count"]]
+        with self.stop_node(self.random.choice([name, *busy_names])), self.stop_controllers():
+            self.check_idle_volume()
+            self.wait_for_progress()
+        group_counts = [node["group_count"] for node in self.cluster.get_json("node", "list")]
+        print_progress("groups", group_counts)
+        self.run_until_success("node", "cancel-drain", name)
+
     def install_bad_executable(self) -> None:
         path = f"{self.cluster.directory}/bad-{time.monotonic_ns()}"
         content = self.random.choice(
@@ -290,7 +387,7 @@ class Recording:
         self.install_executable(self.cluster.binary)
 
     def run_operation_during_reloads(self) -> None:
-        operations = [self.take_snapshot, self.take_over_volume, self.resize_volume] * 2
+        operations = [self.take_snapshot, self.take_over_volume, self.resize_volume, self.migrate_guest] * 2
         operations += [self.interrupt_controllers, self.interrupt_leader, self.interrupt_node]
         with self.reload_repeatedly():
             self.sleep_randomly(0.7)
@@ -298,6 +395,7 @@ class Recording:
 
     def run_mixed_operation(self) -> None:
         operations = [self.take_snapshot, self.take_over_volume, self.resize_volume, self.restart_gateway]
+        operations += [self.migrate_guest, self.restart_all_nodes, self.erase_node]
         operations += [self.restart_gateway_without_leader, self.interrupt_leader, self.interrupt_node] * 2
         self.random.choice([*operations, self.run_operation_during_reloads])()
 
@@ -329,7 +427,8 @@ class Recording:
 
     def restart_gateway_after_partial_writes(self) -> None:
         """Only one node can keep the writes in flight. The next process first reads without it, and then with it."""
-        kept_node, *other_nodes = self.random.sample(self.cluster.list_names("node"), 5)
+        names = self.cluster.list_names("node")
+        kept_node, *other_nodes = self.random.sample(names, len(names))
         index = self.random.randrange(2)
         with self.allow_errors(("ENOSPC",), self.list_guest_names()), self.stop_controllers():
             for name in other_nodes:
@@ -427,6 +526,16 @@ class Recording:
             for kinds, name, period in self.allowances
         )
 
+    def check_space_after_deletion(self) -> None:
+        def list_occupied_nodes() -> list[dict[str, object]]:
+            nodes = self.cluster.get_json("node", "list")
+            return [node for node in nodes if node["required_bytes"] or node["reserved_bytes"]]
+
+        for volume in self.cluster.get_json("volume", "list"):
+            self.run_until_success("volume", "delete", volume["name"], "--yes", "--force")
+        if not wait_until(lambda: not list_occupied_nodes(), 90):
+            self.add_failure(f"space is in use 90 s after the deletion of all volumes: {list_occupied_nodes()}")
+
     def list_failures(self) -> list[str]:
         clients = [*self.guests, self.reader]
         for client in clients:
@@ -440,8 +549,9 @@ class Recording:
                 period = f"{error.start_time - START_TIME:.1f} to {error.end_time - START_TIME:.1f} s"
                 self.add_failure(f"{error.name}: {error.kind} got {error.error_name}, {period}; one of {len(errors)}")
         self.reader.check_reads()
-        if read_export(self.cluster.open_export("idle"), IDLE_BYTES) != self.idle_content:
-            self.add_failure("the idle volume has changed")
+        self.check_idle_volume()
+        for guest, *snapshot in self.automatic_snapshots:
+            guest.check_snapshot(*snapshot)
         for name, (guest, *snapshot) in self.snapshots.items():
             guest.check_snapshot(name, *snapshot)
             if name not in self.deleted_snapshots:
@@ -450,9 +560,10 @@ class Recording:
             self.add_failure(f"fsck failed: {result.stdout} {result.stderr}")
         print_progress("fsck", *result.stdout.split())
         print_progress("reloads", [item.get("reload_count") for item in self.cluster.get_json("gateway", "list")])
-        print_progress(f"{len(self.reader.reads)} reads by the reader, {len(self.snapshots)} snapshots")
+        print_progress(f"{len(self.reader.reads)} reads by the reader, {len(self.snapshots)} snapshots", dict(self.counts))
         for guest in self.guests:
             print_progress(guest.name, dict(guest.counts), f"max_latency_seconds={guest.max_latency_seconds:.1f}")
+        self.check_space_after_deletion()
         for name in self.cluster.processes:
             self.check_process(name)
             if "panicked" in self.cluster.read_log(name):
@@ -467,15 +578,20 @@ SCENARIOS: dict[str, Callable[[Recording], None]] = {
     "leaderless": Recording.restart_gateway_after_partial_writes,
     "growth": Recording.add_nodes_during_faults,
     "catalog": Recording.rebuild_controllers,
+    "changes": Recording.stop_node_during_changes,
+    "reservations": Recording.interrupt_gateway_with_reservations,
+    "protection": lambda recording: recording.second_site.run_operation(),
     "upgrade": Recording.upgrade_after_kill,
 }
 
 
-def list_failures(scenario: str, duration_seconds: str = "20", seed: str = "0") -> list[str]:
+def list_failures(scenario: str, duration_seconds: str = "20", seed: str = "0", node_count: str = "5") -> list[str]:
     binary = os.environ["QBLOCK_PREVIOUS"] if scenario == "upgrade" else None
-    with Cluster(5, NODE_QUOTA, GATEWAY_COUNT, binary) as cluster:
+    with Cluster(int(node_count), NODE_QUOTA, GATEWAY_COUNT, binary) as cluster, contextlib.ExitStack() as stack:
         try:
             recording = Recording(cluster, int(seed))
+            if scenario == "protection":
+                recording.second_site = SecondSite(recording, stack.enter_context(Cluster()))
             end_time = time.monotonic() + float(duration_seconds)
             while time.monotonic() < end_time and not recording.failures:
                 SCENARIOS[scenario](recording)

@@ -3,7 +3,7 @@
 
 Expected (S2): reads of that volume and overwrites of others continue, and deleting the snapshot ends the trim.
 A node is killed before the deletion; --control leaves it running. The snapshot can miss the trim (is_trim_done=True).
-With --slow-trim, the disks are slower, and stay so until the snapshot ends, which must succeed or name a node (V5).
+With --slow-trim, the disks are slower, and stay so until the snapshot ends, which must succeed.
 """
 
 import os
@@ -13,7 +13,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from pressure_support import IS_CONTROL, MIB, LocalCluster, NbdError, fill_volume, run_test
-from preconditions import PreconditionError, repeat_setup
 
 TRIM_BYTES = 96 * MIB
 IS_TRIM_SLOW = "--slow-trim" in sys.argv
@@ -32,7 +31,6 @@ def fill_cluster(cluster):
     raise RuntimeError("the trims of 200 clones have not filled the record table")
 
 
-@repeat_setup
 def test_trim():
     executor, failures = ThreadPoolExecutor(8), []
 
@@ -56,20 +54,11 @@ def test_trim():
         trim = executor.submit(writer.trim_bytes, 0, TRIM_BYTES)
         time.sleep(0.1)
         snapshot = executor.submit(cluster.run_command, "snapshot", "create", "guest@backup")
-        # The snapshot waits at most 10 s for a trim that would lack rows, and the tracer slows that trim.
+        # The snapshot waits for a trim that would lack rows, and the tracer slows that trim.
         wait([snapshot], None if IS_TRIM_SLOW else 5)
         tracer.terminate()
-        try:
-            snapshot.result()
-        except RuntimeError as error:
-            if 'writes on "gateway-0" do not end' not in str(error):
-                raise
-            check_request("large trim after the refused snapshot", trim, 70)
-            if failures:
-                return False, str(failures)
-            if IS_TRIM_SLOW:
-                return False, f"the snapshot was refused with all nodes up: {str(error).strip()!r}"
-            raise PreconditionError("the snapshot timed out behind the trim") from error
+        if error := snapshot.exception():
+            return False, f"the snapshot was refused with all nodes up: {str(error).strip()!r}"
         wait([trim], 8)
         print(f"is_trim_done={trim.done()}")
         check_request("4 KiB read outside the trim", executor.submit(reader.read_bytes, TRIM_BYTES, 4096))

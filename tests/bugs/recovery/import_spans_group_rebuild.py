@@ -8,10 +8,11 @@ import signal
 import subprocess
 
 from doubtful_blocks import accept_losses
-from local_cluster import MIB, HarnessError, LocalCluster, run_scenario, wait_until
+from local_cluster import BLOCK_BYTES, MIB, HarnessError, LocalCluster, run_scenario, wait_until
 
 # Zeros cause no write, which would fail after the rebuild.
-IMAGE = b"x" * 16 * MIB + bytes(176 * MIB)
+DATA_BYTES = 16 * MIB
+IMAGE = b"x" * DATA_BYTES + bytes(176 * MIB)
 
 
 def run_test():
@@ -21,6 +22,9 @@ def run_test():
         process = subprocess.Popen(command, stdin=subprocess.PIPE)
         try:
             process.stdin.write(IMAGE[:-MIB])
+            # A write that is in flight at the loss would end the import before its own check for losses.
+            if not wait_until(lambda: cluster.query_json("fsck")["block_count"] == DATA_BYTES // BLOCK_BYTES, 60):
+                raise HarnessError(f"the import has not stored DATA_BYTES={DATA_BYTES}")
             cluster.erase_disks("node-0", "node-1")
             cluster.start_processes("node-0", "node-1", "node-2")
             if not wait_until(lambda: len(cluster.query_json("group", "rebuild")["groups"]) == 16, 30):

@@ -1,10 +1,11 @@
 #!/usr/bin/python3
 """All controllers restart, without a reboot, while two members of one group are down. A guest then writes to a group that has a majority.
 
-Expected (C6): the write succeeds. With --control, the controllers keep running.
+Expected (C6): the write succeeds. With --control, the controllers keep running. With --reboot, their machines reboot.
 """
 
 import subprocess
+import sys
 
 from local_cluster import CONTROLLERS, IS_CONTROL, HarnessError, LocalCluster, run_scenario, wait_until
 
@@ -27,7 +28,8 @@ def run_test():
             raise HarnessError(f"no group keeps a majority: {replica_sets=}")
         cluster.kill_processes(*silent_names)
         if not IS_CONTROL:
-            cluster.kill_processes(*CONTROLLERS)
+            stop_controllers = cluster.reboot_machines if "--reboot" in sys.argv else cluster.kill_processes
+            stop_controllers(*CONTROLLERS)
             cluster.start_processes(*CONTROLLERS)
         command = ["qemu-io", "-f", "raw", "-c", f"write {mib_indexes[0]}M 64k", cluster.get_uri("quickstart")]
         with subprocess.Popen(command) as writer:

@@ -1,11 +1,12 @@
 """Checks that a command which has succeeded is in the audit trail after its leader is killed.
 
-Full pipes delay the controllers' logs, which makes the loss certain. --control leaves the pipes empty.
+Full pipes delay the controllers' logs, so that only the next leader can write the line.
+--control leaves the pipes empty.
 """
 
 import contextlib
 
-from scenario_support import IsolatedCluster, fill_pipe, os, run_scenario, signal, time
+from scenario_support import IsolatedCluster, fill_pipe, os, run_scenario, signal, wait_until
 
 
 def read_available_bytes(descriptor):
@@ -27,11 +28,15 @@ def check_product(is_control):
                 fill_pipe(write_descriptor)
         cluster.run_qblock("volume", "create", "audited", "--size", "1MiB")
         cluster.stop_process(cluster.get_leader())
-        logs = b""
-        for _ in range(10):
-            logs += b"".join(read_available_bytes(read_descriptor) for read_descriptor, _ in pipes.values())
-            time.sleep(0.3)
-        line_count = logs.count(b'"action":"volume.create","object":"audited"')
+        logs = bytearray()
+
+        def count_lines():
+            for read_descriptor, _ in pipes.values():
+                logs.extend(read_available_bytes(read_descriptor))
+            return logs.count(b'"action":"volume.create","object":"audited"')
+
+        wait_until(count_lines, 30)
+        line_count = count_lines()
         return line_count > 0, f"the controllers have logged the creation with {line_count=}"
 
 

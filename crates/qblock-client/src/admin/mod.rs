@@ -44,6 +44,7 @@ use qblock_protocol::{
 };
 use qblock_quorum::{Cluster, ControllersUnavailable};
 use qblock_rpc::{Connection, Refusal, RpcError};
+use tokio::time::sleep;
 
 pub use self::access::{GatewayState, GatewaySummary};
 pub use self::availability::Availability;
@@ -65,6 +66,7 @@ use self::trash::TrashUsageCache;
 pub use self::trash::{PoolSummary, TrashedVolume, list_trashed_volumes};
 pub use self::usage::{UsageReport, UsageSummary};
 use crate::VolumeError;
+use crate::attachment::DRAIN_RETRY_DELAY;
 
 /// Time after which a query stops waiting for the controllers and asks the nodes.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -209,6 +211,11 @@ impl Admin {
             let reply = match self.send_request(&request).await {
                 Err(AdminError::ControllersUnavailable { reason }) => {
                     return Err(AdminError::OutcomeUnknown { reason });
+                }
+                Err(AdminError::Refused(ControlError::DiscardRunning { holder_name })) => {
+                    tracing::warn!(holder_name, "waiting for the end of a large discard");
+                    sleep(DRAIN_RETRY_DELAY).await;
+                    continue;
                 }
                 reply => reply?,
             };

@@ -255,8 +255,14 @@ impl LocalClaim {
             // An unlock says nothing about a client that has opened the name without its knowledge.
             Some((entry, None)) if entry.name == self.volume_name && self.has_unreported_open() => {
                 self.record.set(None);
-                self.validity.set(Validity::Displaced);
-                self.set_status(ClaimStatus::Displaced);
+                // An earlier process can have reported the end of the adopted claim. Unlike an unlock,
+                // that leaves `writer_revision` unchanged.
+                let is_open_current = matches!(self.unreported_status.get(),
+                    Some(ClaimStatus::Opened { entry_revision }) if entry_revision >= entry.writer_revision);
+                if !(is_open_current && guard!("W5.plain-end-keeps-open")) {
+                    self.validity.set(Validity::Displaced);
+                    self.set_status(ClaimStatus::Displaced);
+                }
             }
             Some((entry, None)) if entry.name == self.volume_name => {
                 self.validity.set(Validity::Ended)

@@ -99,18 +99,23 @@ impl ClientContext {
                 return false;
             }
             unreported_ends.borrow_mut().drain(..end_count);
-            if may_add_claim
-                && guard!("W2.nodes-store-claim")
-                && !push_to_any_group(&self.cluster, update).await
-            {
+            let is_stored = !may_add_claim
+                || !guard!("W2.nodes-store-claim")
+                || push_to_any_group(&self.cluster, update).await;
+            if !is_stored {
                 tracing::warn!(
                     "no group has stored the new claims, so a rebuild of the controllers can lose them"
                 );
             }
             let mut is_complete = true;
             for (claim, change_count) in sent_claims {
-                is_complete &=
-                    self.complete_report(&claim, claim.change_count.get() == change_count);
+                // Only the claim file is certain to keep it: these controllers can be empty, or be lost next.
+                let stays_in_file = !is_stored
+                    && self.is_gateway()
+                    && claim.has_unreported_open()
+                    && guard!("W5.claim-file-awaits-nodes");
+                is_complete &= !stays_in_file
+                    && self.complete_report(&claim, claim.change_count.get() == change_count);
             }
             self.update_claims();
             self.start_storing_claims();

@@ -231,6 +231,7 @@ impl VolumeState {
                     result => break result?,
                 }
             };
+            self.attachment.record_discard_progress();
             let next_index = parts.borrow_mut().take_deferred_indexes().first().copied();
             start +=
                 part.partition_point(|edit| next_index.is_none_or(|next| edit.block_index < next));

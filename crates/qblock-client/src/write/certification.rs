@@ -74,8 +74,11 @@ impl Round {
             self.certification.status = match &mut self.certification.status {
                 Status::NotStarted | Status::Failed(_) => return None,
                 &mut Status::Voting(start_time) => {
-                    let deadline =
-                        third_id.and_then(|id| cluster.compute_third_vote_deadline(id, start_time));
+                    let voters = self.voters.iter().filter(|it| it.accepted_mask & block_mask != 0);
+                    let voter_ids = voters.map(|voter| voter.member.node_id);
+                    let deadline = third_id.and_then(|id| {
+                        cluster.compute_third_vote_deadline(voter_ids, id, start_time)
+                    });
                     deadline
                         .map_or_else(|| self.start_storing(block_mask), Status::AwaitingThirdVote)
                 }

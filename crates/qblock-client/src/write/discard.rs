@@ -171,7 +171,7 @@ impl LargeDiscard {
             {
                 discard.is_changed.set(true);
             }
-            result.map(drop)
+            result.map(|_| discard.volume.attachment.record_discard_progress())
         };
         self.volume.context.write_runner.run_to_completion(Box::pin(part)).await
     }

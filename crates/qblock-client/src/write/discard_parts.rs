@@ -3,16 +3,17 @@
 //! Such a tombstone needs a row until its commit has removed the older key, so all of them together
 //! can exceed the free rows. The first part has every block that adds to the stored data, so that
 //! `ENOSPC` still precedes any change (R2). Each part returns its rows, also if a member stops. One
-//! that is absent from the start may have no granted row left (R16), so that discard is not divided.
+//! that is absent from the start may have no granted row left (R16), so the first part then uses each
+//! grant that a later one needs.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
 use qblock_protocol::message::block::{BlockQuery, Read};
-use qblock_protocol::{BlockIndex, BlockKey, PageMask, REPLICA_COUNT, RecordKind};
+use qblock_protocol::{BlockIndex, BlockKey, PageMask, REPLICA_COUNT, RecordKind, guard};
 use smallvec::{SmallVec, smallvec};
 
 use super::plan::{BlockWrite, StripeWrite};
@@ -38,10 +39,15 @@ pub(super) struct DiscardParts {
     planned_count: usize,
     deferred_indexes: Vec<BlockIndex>,
     has_committed_part: bool,
+    has_absent_member: bool,
 }
 
 fn is_replacing_tombstone(block: &BlockWrite) -> bool {
     block.is_overwrite && block.needs_space() && block.proposal.record.kind == RecordKind::Tombstone
+}
+
+fn find_replacing_key(blocks: &StripeWrite) -> Option<BlockKey> {
+    Some(blocks.iter().find(|block| is_replacing_tombstone(block))?.proposal.key)
 }
 
 impl VolumeState {
@@ -56,23 +62,42 @@ impl VolumeState {
         &self,
         parts: &RefCell<DiscardParts>,
         stripes: &mut SmallVec<[StripeWrite; 1]>,
-        mut is_refused: bool,
+        is_refused: bool,
     ) {
-        let is_first_part = !parts.borrow().has_committed_part;
-        // Boxed to keep the future of the common case small.
-        if is_refused && is_first_part && !Box::pin(self.are_all_members_voting(stripes)).await {
-            (parts.borrow_mut().max_count, is_refused) = (None, false);
+        let mut required_indexes = BTreeSet::new();
+        if is_refused && !parts.borrow().has_committed_part {
+            let has_absent_member = parts.borrow().has_absent_member;
+            // Boxed to keep the future of the common case small.
+            if has_absent_member || !Box::pin(self.are_all_members_voting(stripes)).await {
+                parts.borrow_mut().has_absent_member = true;
+                if guard!("R2.first-part-uses-each-grant") {
+                    required_indexes = self.select_block_per_grant(stripes);
+                }
+            }
         }
-        parts.borrow_mut().limit_attempt(stripes, is_refused);
+        parts.borrow_mut().limit_attempt(stripes, is_refused, &required_indexes);
+    }
+
+    /// Selects a replacing tombstone for each two nodes that have one in a common group.
+    fn select_block_per_grant(&self, stripes: &[StripeWrite]) -> BTreeSet<BlockIndex> {
+        let mut node_pairs = BTreeSet::new();
+        let keys = stripes.iter().filter_map(find_replacing_key).filter(|key| {
+            let stripe_index = key.block_index.to_stripe_index();
+            let context = self.context.cluster.create_vote_context(key.volume_id, stripe_index);
+            let Ok(context) = context else { return true };
+            let (pair_count, members) = (node_pairs.len(), context.group.members);
+            node_pairs.extend(members.iter().flat_map(|&first| members.map(|it| (first, it))));
+            node_pairs.len() > pair_count
+        });
+        keys.map(|key| key.block_index).collect()
     }
 
     /// Asks each member of the groups in which `stripes` has a replacing tombstone for one vote.
     async fn are_all_members_voting(&self, stripes: &[StripeWrite]) -> bool {
         let (cluster, mut requests) = (&self.context.cluster, BTreeMap::new());
-        let find_block = |blocks: &StripeWrite| {
-            Some(blocks.iter().find(|block| is_replacing_tombstone(block))?.proposal.key)
-        };
-        for BlockKey { volume_id, block_index, layer_id } in stripes.iter().filter_map(find_block) {
+        for BlockKey { volume_id, block_index, layer_id } in
+            stripes.iter().filter_map(find_replacing_key)
+        {
             let context = cluster.create_vote_context(volume_id, block_index.to_stripe_index());
             let Ok(context) = context else { return false };
             if context.group.iter_voters().count() < REPLICA_COUNT {
@@ -94,8 +119,14 @@ impl VolumeState {
 }
 
 impl DiscardParts {
-    /// Removes the later parts from an attempt. Each attempt after a refusal halves the part.
-    fn limit_attempt(&mut self, stripes: &mut SmallVec<[StripeWrite; 1]>, is_refused: bool) {
+    /// Removes the later parts from an attempt. Each attempt after a refusal halves the part, to which
+    /// `required_indexes` are added.
+    fn limit_attempt(
+        &mut self,
+        stripes: &mut SmallVec<[StripeWrite; 1]>,
+        is_refused: bool,
+        required_indexes: &BTreeSet<BlockIndex>,
+    ) {
         if is_refused && self.planned_count > 0 {
             self.max_count = Some(self.planned_count.div_ceil(2));
         }
@@ -104,6 +135,7 @@ impl DiscardParts {
         let mut indexes = Vec::from_iter(indexes.map(|block| block.proposal.key.block_index));
         self.planned_count = indexes.len().min(self.get_max_count());
         self.deferred_indexes = indexes.split_off(self.planned_count);
+        self.deferred_indexes.retain(|index| !required_indexes.contains(index));
         if !self.deferred_indexes.is_empty() {
             let is_kept = |block: &&BlockWrite| {
                 self.deferred_indexes.binary_search(&block.proposal.key.block_index).is_err()

@@ -7,6 +7,7 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::{Role, VolumeEntry};
 
+use super::audit_lines::format_command_line;
 use super::catalog::CommandContext;
 use super::settings::apply_setting;
 use super::{AdminRequest, CommandResult, Output, StateMachine};
@@ -47,7 +48,7 @@ impl StateMachine {
     }
 
     pub(super) fn apply_admin_request(&mut self, request: AdminRequest) -> CommandResult {
-        let AdminRequest { request, options, unix_seconds, survey } = request;
+        let AdminRequest { request, options, unix_seconds, survey, audit_event } = request;
         let Administer { request_id, command, pool, stored_fence } = request;
         let omits_parent_pool = options.omits_parent_pool;
         let context = CommandContext {
@@ -59,8 +60,15 @@ impl StateMachine {
             survey,
         };
         self.run_once(request_id, |machine| {
-            machine.check_target(&command, &options)?;
-            machine.apply_admin_command(command, context)
+            let result = machine
+                .check_target(&command, &options)
+                .and_then(|()| machine.apply_admin_command(command.clone(), context));
+            if let Some(line) =
+                audit_event.and_then(|event| format_command_line(&event, &command, &result))
+            {
+                machine.add_audit_line(line);
+            }
+            result
         })
     }
 

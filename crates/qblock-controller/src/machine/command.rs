@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use qblock_audit::Event;
 use qblock_protocol::message::control::{
     AddBlockLoss, Administer, AttachWriter, ChangeRefusal, ChangeRequest, CommandOptions,
     ControlError, DecidedChange, Detach, Hold, HolderAction, NodeDescription, ReportClaims,
@@ -80,6 +81,13 @@ pub(crate) enum Command {
     RefuseRequest {
         request_id: u64,
         error: ControlError,
+        audit_event: Option<Box<Event>>,
+    },
+    /// Stores the line of an event that is no `AdminRequest`. It issues no revision.
+    AddAuditLine(String),
+    /// Removes the lines that a leader has written.
+    RemoveAuditLines {
+        last_sequence: u64,
     },
     /// Stops all service if `revision` is one that this log has not issued.
     CheckRevision {
@@ -157,6 +165,8 @@ pub(crate) struct AdminRequest {
     pub options: Box<CommandOptions>,
     pub unix_seconds: u64,
     pub survey: Survey,
+    /// `None` in a process without an audit trail.
+    pub audit_event: Option<Box<Event>>,
 }
 
 pub(crate) type CommandResult = Result<Output, ControlError>;

@@ -118,7 +118,16 @@ macro_rules! implement_replaced_tables {
     )*};
 }
 
-implement_replaced_tables!(bool, Authors, Incarnation, NodeId, Option<String>, Revision, VolumeId);
+implement_replaced_tables!(
+    bool,
+    u64,
+    Authors,
+    Incarnation,
+    NodeId,
+    Option<String>,
+    Revision,
+    VolumeId
+);
 
 impl<K, V> Table for BTreeMap<K, V>
 where

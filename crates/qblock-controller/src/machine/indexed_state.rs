@@ -78,12 +78,27 @@ impl IndexedState {
         self.group_counts.get(&node_id).copied().unwrap_or(0)
     }
 
+    /// Returns `None` if one of the updates after `base_revision` is no longer kept.
+    fn iter_recent_updates(
+        &self,
+        base_revision: Revision,
+    ) -> Option<impl Iterator<Item = &StateUpdate>> {
+        let update_count = self.cluster.revision().get().saturating_sub(base_revision.get());
+        let start_index = self.recent_updates.len().checked_sub(update_count as usize)?;
+        Some(self.recent_updates.range(start_index..))
+    }
+
+    /// Returns an upper bound of the nodes, groups and volumes in [`Self::create_recent_update`].
+    pub fn count_recent_entries(&self, base_revision: Revision) -> Option<usize> {
+        let updates = self.iter_recent_updates(base_revision)?;
+        Some(updates.map(|it| it.nodes.len() + it.groups.len() + it.volumes.len()).sum())
+    }
+
     /// Returns the entries changed after `base_revision`, or `None` if that needs a full scan.
     pub fn create_recent_update(&self, base_revision: Revision) -> Option<StateUpdate> {
         let cluster = &self.cluster;
         let revision = cluster.revision();
-        let update_count = revision.get().saturating_sub(base_revision.get());
-        let start_index = self.recent_updates.len().checked_sub(update_count as usize)?;
+        let updates = self.iter_recent_updates(base_revision)?;
         let mut result = StateUpdate {
             cluster_version: cluster.cluster_version(),
             base_revision,
@@ -91,7 +106,7 @@ impl IndexedState {
             history_id: cluster.history_id(),
             ..StateUpdate::default()
         };
-        for update in self.recent_updates.range(start_index..) {
+        for update in updates {
             let nodes = update.nodes.iter().filter_map(|node| cluster.get_node(node.node_id));
             result.nodes.extend(nodes.filter(|node| node.revision == update.revision).cloned());
             let is_current = |(group_id, group): &&_| cluster.get_group(*group_id) == Some(group);

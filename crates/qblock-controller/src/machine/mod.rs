@@ -3,6 +3,7 @@
 mod access;
 mod admin;
 mod attachment;
+mod audit_lines;
 mod authorization;
 mod authors;
 mod catalog;
@@ -89,6 +90,9 @@ define_state_machine! {
     /// Whether other processes can have different entries under the same revisions, until
     /// `Command::PublishEntries`.
     has_unpublished_entries: bool,
+    /// The lines that no leader is known to have written, by their sequence.
+    audit_lines: BTreeMap<u64, String>,
+    last_audit_sequence: u64,
 }
 
 impl StateMachine {
@@ -102,7 +106,10 @@ impl StateMachine {
     }
 
     fn dispatch_command(&mut self, command: Command) -> CommandResult {
-        if !matches!(command, Command::BeginRebuild { .. } | Command::Restore(_)) {
+        if !matches!(
+            command,
+            Command::BeginRebuild { .. } | Command::Restore(_) | Command::AddAuditLine(_)
+        ) {
             self.check_not_lost()?;
         }
         match command {
@@ -153,9 +160,16 @@ impl StateMachine {
                 self.renew_attachment(detach, snapshots)?;
             }
             Command::ClearUncleanMarks(revision) => self.clear_unclean_marks(revision),
-            Command::RefuseRequest { request_id, error } => {
-                return self.run_once(request_id, |_| Err(error));
+            Command::RefuseRequest { request_id, error, audit_event } => {
+                return self.run_once(request_id, |machine| {
+                    if let Some(event) = audit_event {
+                        machine.add_audit_line(event.format_result::<()>(Err(&error)));
+                    }
+                    Err(error)
+                });
             }
+            Command::AddAuditLine(line) => self.add_audit_line(line),
+            Command::RemoveAuditLines { last_sequence } => self.remove_audit_lines(last_sequence),
             Command::CheckRevision { node_name, revision } => {
                 self.check_revision(&node_name, revision)?;
             }

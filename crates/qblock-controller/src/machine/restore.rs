@@ -167,6 +167,8 @@ impl StateMachine {
                 .map(|volume| (volume.volume_id, revision))
                 .collect(),
             state: update.into(),
+            audit_lines: self.audit_lines.clone(),
+            last_audit_sequence: self.last_audit_sequence,
             ..Self::default()
         };
         ensure_argument!(

@@ -32,6 +32,7 @@ impl Catalog {
                 options,
                 unix_seconds: 0,
                 survey,
+                audit_event: None,
             })?;
             self.machine.complete_deletions(Revision::MAX);
             let Output::FenceRequired(volume_id) = output else { return Ok(()) };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qblock_audit::Event;
 use qblock_encoding::{decode_value, encode_value};
 use qblock_protocol::message::control::{
     AdminCommand, Administer, HoldScope, NodeDescription, PoolCommand, Setting, VolumeCommand,
@@ -103,6 +104,7 @@ fn generate_command(machine: &StateMachine, rng: &mut SmallRng) -> Command {
                 options: Default::default(),
                 unix_seconds: 1000,
                 survey: Survey::default(),
+                audit_event: None,
             };
             Command::AdministerAs { author_name: "admin".into(), request }
         }
@@ -227,6 +229,7 @@ fn create_volume_command(request_id: u64, command: VolumeCommand) -> Command {
         options: Default::default(),
         unix_seconds: 1_800_000_000,
         survey: Survey::default(),
+        audit_event: None,
     };
     Command::AdministerAs { author_name: "admin".into(), request }
 }
@@ -286,4 +289,31 @@ fn applies_effect_that_no_command_of_this_build_has() {
     copy_effect(&mut leader, &mut follower);
 
     assert!(follower.state().find_volume(&volume.name).is_some());
+}
+
+#[test]
+fn replicates_one_audit_line_for_each_request_until_its_removal() {
+    let mut leader = create_large_catalog(2);
+    let mut follower = leader.clone();
+    let mut apply_request = |request_id, snapshot_name: &str| {
+        let snapshot_name = snapshot_name.into();
+        let mut command =
+            create_volume_command(request_id, VolumeCommand::CreateSnapshot { snapshot_name });
+        let Command::AdministerAs { request, .. } = &mut command else { unreachable!() };
+        request.audit_event = Some(Event::new("snapshot.create", None).into());
+        leader.start_recording();
+        leader.apply_command(command).ok();
+        copy_effect(&mut leader, &mut follower);
+    };
+
+    apply_request(1, "a");
+    apply_request(1, "a");
+    apply_request(2, "a");
+
+    let (text, last_sequence) = follower.join_audit_lines(0).unwrap();
+    let are_successes = Vec::from_iter(text.lines().map(|line| line.contains(r#""result":"ok""#)));
+    assert_eq!(are_successes, [true, false], "text={text}");
+    follower.apply_command(Command::AddAuditLine("later\n".into())).unwrap();
+    follower.apply_command(Command::RemoveAuditLines { last_sequence }).unwrap();
+    assert_eq!(follower.join_audit_lines(0), Some(("later\n".into(), last_sequence + 1)));
 }

@@ -24,6 +24,7 @@ use super::peers::{DiskReport, Peers};
 use super::runtime::generate_random;
 use super::{ControllerAddress, ControllerConfig, RaftId};
 use crate::log::ReplicatedLog;
+use crate::service::{commit_audit_line, create_peer_event};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval starts here and doubles, so that a new group forms as soon as its members run.
@@ -114,11 +115,9 @@ impl Membership {
                 let reply =
                     for_removal.run_change(for_removal.remove_controller(request.raft_id)).await;
                 if let Ok(Ok(())) = reply {
-                    let event =
-                        crate::service::create_peer_event("controller.remove", connection.peer());
-                    event
-                        .with_parameter("raft_id", request.raft_id.to_string())
-                        .record(Outcome::Ok);
+                    let event = create_peer_event("controller.remove", connection.peer())
+                        .with_parameter("raft_id", request.raft_id.to_string());
+                    commit_audit_line(&*for_removal.log, event.format_outcome(Outcome::Ok)).await;
                 }
                 reply
             })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qblock_audit::Outcome;
+use qblock_audit::{Event, Outcome};
 use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, AdministerWithOptions, BeginRebuild, Caller,
     CommandOptions, ControlError, HolderAction, MAX_CONTROL_WAIT, NodeCommand, PrepareRebuild,
@@ -47,7 +47,10 @@ impl Leader {
             Err(error) => (peer.to_caller(), Err(error)),
         };
         let event = describe_request(&self.borrow_machine(), &request).with_caller(&caller);
-        permission.inspect_err(|error| event.record_result::<()>(Err(error)))?;
+        if let Err(error) = permission {
+            self.commit_audit_line(event.format_result::<()>(Err(&error))).await;
+            return Err(error.into());
+        }
         // The session's first poll can arrive later, and its receive must not be rolled back before that.
         if let AdminCommand::CreateReceivedVolume(ReceivedVolume { owner, .. })
         | AdminCommand::Protection {
@@ -58,30 +61,17 @@ impl Leader {
             self.authenticate_holder(connection, owner)?;
         }
         let Administer { request_id, command, .. } = request.clone();
-        let result = self.run_authorized_request(&caller, request, options).await;
-        let record_once = |record: &dyn Fn()| {
-            self.recorded_requests.borrow_mut().insert_request(request_id).then(record)
-        };
-        let output = match result {
+        let output = match self.run_authorized_request(&caller, request, options, &event).await {
             Ok(output) => output,
             Err(HandlerError::Refused(error)) => {
-                record_once(&|| event.record_result::<()>(Err(&error)));
+                // The entry that records a result also has its line.
+                if self.borrow_machine().get_result(request_id).is_none() {
+                    self.commit_audit_line(event.format_result::<()>(Err(&error))).await;
+                }
                 return Err(self.restrict_error(&caller, error).into());
             }
             Err(error) => return Err(error),
         };
-        match (&output, &command) {
-            // A forced revert detaches and locks before its fence.
-            (
-                Output::FenceRequired(_),
-                AdminCommand::Volume {
-                    command: VolumeCommand::Revert { is_forced: true, .. }, ..
-                },
-            ) => _ = record_once(&|| event.record(Outcome::Partial)),
-            // Otherwise such requests could evict a result whose identifier still counts as recorded.
-            (Output::FenceRequired(_), _) => _ = record_once(&|| ()),
-            _ => _ = record_once(&|| event.record(Outcome::Ok)),
-        }
         if let Output::Access(change) = &output {
             self.wait_for_delivery(change, request_id).await?;
         }
@@ -108,7 +98,9 @@ impl Leader {
         caller: &Caller,
         request: Administer,
         options: CommandOptions,
+        event: &Event,
     ) -> HandlerResult<Output> {
+        let audit_event = qblock_audit::is_enabled().then(|| Box::new(event.clone()));
         let (request_id, deadline) = (request.request_id, Instant::now() + MAX_CONTROL_WAIT);
         if let AdminCommand::RemoveNodes { .. }
         | AdminCommand::Node { command: NodeCommand::Remove { is_forced: true }, .. } =
@@ -118,10 +110,13 @@ impl Leader {
         }
         self.wait_before_command(request_id).await?;
         let recorded_result = || self.borrow_machine().get_result(request_id);
-        match self.run_admin_request(caller, request, options, deadline).await {
+        match self.run_admin_request(caller, request, options, audit_event.clone(), deadline).await
+        {
             Err(HandlerError::Refused(error)) => match recorded_result() {
                 Some(result) => Ok(result?),
-                None => self.commit(Command::RefuseRequest { request_id, error }).await,
+                None => {
+                    self.commit(Command::RefuseRequest { request_id, error, audit_event }).await
+                }
             },
             result => result,
         }
@@ -163,12 +158,13 @@ impl Leader {
     ) -> HandlerResult<()> {
         let was_lost = self.borrow_machine().check_not_lost().is_err();
         self.commit(Command::Restore(Box::new(request.state))).await?;
-        create_peer_event("controller.rebuild", connection.peer()).record(Outcome::Ok);
         if was_lost {
             self.confirm_revision();
         }
         self.restart_silence_timers();
         self.refused_addresses.take();
+        let event = create_peer_event("controller.rebuild", connection.peer());
+        self.commit_audit_line(event.format_outcome(Outcome::Ok)).await;
         Ok(())
     }
 
@@ -177,6 +173,7 @@ impl Leader {
         caller: &Caller,
         request: Administer,
         options: CommandOptions,
+        audit_event: Option<Box<Event>>,
         deadline: Instant,
     ) -> HandlerResult<Output> {
         let request_id = request.request_id;
@@ -192,7 +189,8 @@ impl Leader {
         // An entry that is appended without a majority commits when one returns, however late.
         self.confirm_state().await?;
         let unix_seconds = self.replica.get_unix_seconds();
-        let request = AdminRequest { request, options: options.into(), unix_seconds, survey };
+        let request =
+            AdminRequest { request, options: options.into(), unix_seconds, survey, audit_event };
         loop {
             let output = match find_result() {
                 Some(result) => result?,

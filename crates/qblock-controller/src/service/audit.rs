@@ -1,7 +1,5 @@
 //! The commands in the audit trail. An action's name never changes.
 
-use std::collections::VecDeque;
-
 use qblock_audit::Event;
 use qblock_protocol::message::control::{
     AdminCommand, Administer, NodeCommand, PoolCommand, ProtectionCommand, VolumeCommand,
@@ -9,25 +7,6 @@ use qblock_protocol::message::control::{
 use qblock_rpc::PeerIdentity;
 
 use crate::machine::StateMachine;
-
-/// A client repeats a request while it waits for a gateway or a deletion.
-const REMEMBERED_REQUEST_COUNT: usize = 1024;
-
-/// The latest requests that this leader has recorded.
-#[derive(Default)]
-pub(super) struct RecordedRequests(VecDeque<u64>);
-
-impl RecordedRequests {
-    /// Returns whether `request_id` is new.
-    pub fn insert_request(&mut self, request_id: u64) -> bool {
-        let is_new = !self.0.contains(&request_id);
-        if is_new {
-            self.0.truncate(REMEMBERED_REQUEST_COUNT);
-            self.0.push_front(request_id);
-        }
-        is_new
-    }
-}
 
 /// For a change that is no `AdminCommand`.
 pub(crate) fn create_peer_event(action: &'static str, peer: &PeerIdentity) -> Event {

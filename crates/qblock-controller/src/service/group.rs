@@ -37,7 +37,8 @@ impl Leader {
         let Output::Changes(results) = output else { unreachable!("output={output:?}") };
         if sender.is_none() {
             let event = create_peer_event("group.rebuild", connection.peer());
-            event.with_parameter("group_ids", &group_ids).record(Outcome::Ok);
+            let event = event.with_parameter("group_ids", &group_ids);
+            self.commit_audit_line(event.format_outcome(Outcome::Ok)).await;
         }
         Ok(BeginChangesReply { results, update: self.select_groups(group_ids) })
     }

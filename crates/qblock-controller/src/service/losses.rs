@@ -23,7 +23,8 @@ impl Leader {
         let sender_id = self.borrow_machine().find_current_node(&connection.peer().name)?.node_id;
         self.commit(Command::AddBlockLoss { sender_id, request }).await?;
         let event = create_peer_event("loss.add", connection.peer());
-        event.with_parameter("key", request.key).record(Outcome::Ok);
+        let event = event.with_parameter("key", request.key);
+        self.commit_audit_line(event.format_outcome(Outcome::Ok)).await;
         Ok(self.borrow_machine().cluster().select_entries([], [request.key.volume_id]))
     }
 

@@ -5,6 +5,7 @@ mod admin;
 mod attach_queue;
 mod attachment;
 mod audit;
+mod audit_output;
 mod confirmation;
 mod deletion;
 mod group;
@@ -31,13 +32,14 @@ mod status;
 mod survey;
 mod tick;
 mod traffic;
+mod updates;
 mod upgrade;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join3;
+use futures::future::join4;
 use qblock_protocol::Method;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, ListControllers, ProbeControllerDisk,
@@ -49,10 +51,11 @@ use qblock_protocol::timeouts::CALL_TIMEOUT;
 use qblock_rpc::{Listener, Network, PeerIdentity, Router, ServerConnection};
 use tokio::time::{sleep, timeout};
 
-#[cfg(feature = "raft")]
-pub(crate) use self::audit::create_peer_event;
 use self::leader::{Leader, MAJORITY_CHECK_INTERVAL};
 use self::replica::Replica;
+use self::updates::VolumeForm;
+#[cfg(feature = "raft")]
+pub(crate) use self::{audit::create_peer_event, audit_output::commit_audit_line};
 use crate::ServiceConfig;
 use crate::log::ReplicatedLog;
 
@@ -118,7 +121,7 @@ impl Service {
         };
         let Routes { router, .. } = routes
             .add_replica_route(async |replica, request: FetchState| {
-                replica.create_signed_update(request.known_revision).await
+                replica.create_signed_update(request.known_revision, VolumeForm::Whole).await
             })
             .add_replica_route(async |replica, _: ListControllers| replica.log.list_controllers())
             .add_replica_route(async |replica, _: ProbeControllerDisk| {
@@ -160,10 +163,17 @@ impl Service {
             .add_leader_route(Leader::handle_renew_attachment)
             .add_leader_route(Leader::handle_renew_session)
             .add_leader_route(Leader::handle_decline_release)
+            .add_leader_route(Leader::handle_defer_seal)
             .add_leader_route(Leader::handle_add_block_loss)
             .add_leader_route(Leader::handle_list_outdated_clients)
             .add_leader_route(Leader::handle_fence_silent_holder);
-        join3(router.serve(listener), self.run_ticks(), self.run_majority_checks()).await;
+        join4(
+            router.serve(listener),
+            self.run_ticks(),
+            self.run_majority_checks(),
+            self.run_audit_output(),
+        )
+        .await;
     }
 
     async fn run_majority_checks(&self) {

@@ -4,7 +4,7 @@ use qblock_protocol::message::control::{
     ControlError, Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, NodeDescription, RegisterNode,
     RegisterNodeReply,
 };
-use qblock_protocol::{HistorySummary, Liveness, Revision, StateUpdate, guard};
+use qblock_protocol::{HistorySummary, Liveness, Revision, guard};
 use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, timeout_at};
 
@@ -114,13 +114,7 @@ impl Leader {
             self.confirm_state().await?;
         }
         // A node that gets no update asks again with its next heartbeat.
-        let prepare_update = async {
-            if needs_map && self.borrow_machine().are_groups_placed() {
-                (StateUpdate::default(), self.replica.encode_state().await)
-            } else {
-                (self.replica.create_delta_update(known_revision).await, None)
-            }
-        };
+        let prepare_update = self.replica.create_node_update(known_revision, needs_map);
         let (update, encoded_state) =
             timeout_at(deadline, prepare_update).await.unwrap_or_default();
         Ok(HeartbeatReply {

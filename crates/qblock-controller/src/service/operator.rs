@@ -40,7 +40,8 @@ impl Leader {
             !matches!(action, ClientAction::Export { .. } | ClientAction::IssueCertificate { .. });
         if result.is_err() || !is_inspection {
             let caller = caller.unwrap_or_else(|_| connection.peer().to_caller());
-            Event::from_action(&action).with_caller(&caller).record_result(result.as_ref());
+            let event = Event::from_action(&action).with_caller(&caller);
+            self.commit_audit_line(event.format_result(result.as_ref())).await;
         }
         Ok(result?)
     }

@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    Connections, ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT,
-    PollReply, PollSession, RenewSession, ReportConnections,
+    Connections, ControlError, DeclineRelease, DeferSeal, HolderAction, HolderRequest,
+    MAX_CONTROL_WAIT, PollReply, PollSession, RenewSession, ReportConnections,
 };
 use qblock_protocol::{AttachEpoch, Holder, Revision, Role, VolumeId};
 use qblock_rpc::ServerConnection;
@@ -20,6 +20,7 @@ use super::HandlerResult;
 use super::attach_queue::AttachQueues;
 use super::leader::Leader;
 use super::report_check::ReportChecks;
+use super::updates::VolumeForm;
 use crate::machine::AdminRequest;
 use crate::validation::validate_label;
 
@@ -54,7 +55,7 @@ struct Session {
 struct OpenRequest {
     request: HolderRequest,
     seal: Option<AdminRequest>,
-    /// `Declined` or `Reported`.
+    /// `Declined`, `Deferred` or `Reported`.
     answer: Option<SessionOutcome>,
 }
 
@@ -75,6 +76,7 @@ pub(super) struct HolderWait {
 pub(super) enum SessionOutcome {
     Done,
     Declined,
+    Deferred,
     Reported(Connections),
     Silent,
     /// The deadline passed before the session had acted or counted as silent.
@@ -208,8 +210,7 @@ impl Leader {
             () = wait_for_request => {}
             _ = timeout(MAX_CONTROL_WAIT, wait_for_update) => {}
         }
-        let update =
-            self.replica.sign_update(&self.replica.create_delta_update(known_revision).await);
+        let update = self.replica.create_signed_update(known_revision, VolumeForm::Delta).await;
         let check_id = self.sessions.borrow().checks.latest_check_id;
         self.sessions.borrow_mut().get_session(&holder).sent_check_id = check_id;
         let (requests, is_unconfirmed) =
@@ -254,17 +255,40 @@ impl Leader {
         Ok(())
     }
 
+    pub async fn handle_defer_seal(
+        &self,
+        connection: &ServerConnection,
+        DeferSeal { holder, request_id }: DeferSeal,
+    ) -> HandlerResult<()> {
+        let answer = SessionOutcome::Deferred;
+        self.record_answer(connection, &holder, request_id, HolderAction::Seal, answer)
+    }
+
     pub async fn handle_report_connections(
         &self,
         connection: &ServerConnection,
         ReportConnections { holder, request_id, connections }: ReportConnections,
     ) -> HandlerResult<()> {
-        self.authenticate_holder(connection, &holder)?;
+        let (action, answer) =
+            (HolderAction::ReportConnections, SessionOutcome::Reported(connections));
+        self.record_answer(connection, &holder, request_id, action, answer)
+    }
+
+    /// Ignores `answer` unless the request is still open, and is for `action`.
+    fn record_answer(
+        &self,
+        connection: &ServerConnection,
+        holder: &Holder,
+        request_id: u64,
+        action: HolderAction,
+        answer: SessionOutcome,
+    ) -> HandlerResult<()> {
+        self.authenticate_holder(connection, holder)?;
         if let Some(open) =
-            self.sessions.borrow_mut().get_session(&holder).requests.get_mut(&request_id)
-            && open.request.action == HolderAction::ReportConnections
+            self.sessions.borrow_mut().get_session(holder).requests.get_mut(&request_id)
+            && open.request.action == action
         {
-            open.answer = Some(SessionOutcome::Reported(connections));
+            open.answer = Some(answer);
             self.changed.notify_waiters();
         }
         Ok(())
@@ -327,6 +351,9 @@ impl Leader {
             SessionOutcome::Done | SessionOutcome::Reported(_) => Ok(None),
             SessionOutcome::Silent => Ok(Some(holder)),
             SessionOutcome::Late => Err(self.create_retry_error()),
+            SessionOutcome::Deferred => {
+                Err(ControlError::DiscardRunning { holder_name: holder.name }.into())
+            }
             SessionOutcome::Declined => {
                 let name = self.borrow_machine().get_volume(volume_id)?.name.clone();
                 Err(ControlError::VolumeInUse { name, holder_name: holder.name }.into())

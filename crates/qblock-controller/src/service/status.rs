@@ -9,6 +9,7 @@ use qblock_rpc::ServerConnection;
 use super::HandlerResult;
 use super::leader::Leader;
 use super::operator::restrict_update;
+use super::updates::VolumeForm;
 
 impl Leader {
     pub async fn handle_fetch_latest_state(
@@ -19,10 +20,11 @@ impl Leader {
         self.check_awaited_nodes()?;
         self.wait_for_revision_check().await?;
         self.confirm_state().await?;
-        let mut update = self.replica.create_update(request.known_revision).await;
+        let FetchLatestState { known_revision } = request;
         if connection.peer().role != Role::Operator {
-            return Ok(self.replica.sign_update(&update));
+            return Ok(self.replica.create_signed_update(known_revision, VolumeForm::Whole).await);
         }
+        let mut update = self.replica.create_update(known_revision).await;
         let operator = connection.peer().to_caller();
         restrict_update(&mut update, &operator, self.borrow_machine().cluster(), None);
         Ok(SignedUpdate::new(&update, |_| None))

@@ -34,6 +34,7 @@ impl Leader {
             Self::plan_snapshot_expiry,
             Self::plan_receive_expiry,
             Self::plan_claim_expiry,
+            Self::plan_audit_line_removal,
         ] {
             if let Some(command) = plan_command(self) {
                 if let Command::PlaceGroups(replica_sets) = &command {

@@ -62,7 +62,8 @@ impl Leader {
         } else {
             self.commit(Command::RaiseClusterVersion(version)).await?;
             let event = create_peer_event("upgrade.finalize", connection.peer());
-            event.with_parameter("cluster_version", version).record(Outcome::Ok);
+            let event = event.with_parameter("cluster_version", version);
+            self.commit_audit_line(event.format_outcome(Outcome::Ok)).await;
             return Ok(());
         };
         let message = format!("cannot finalize cluster_version={version}: {reason}");

@@ -155,8 +155,8 @@ impl TestNode {
                 heartbeat.stored_revision = heartbeat.known_revision;
                 heartbeat.highest_revision = peer.cluster.state().highest_revision();
                 heartbeat.history = peer.cluster.state().summarize_history();
-                if let Ok(Ok(reply)) = peer.cluster.call_controller(&heartbeat).await {
-                    peer.cluster.merge_state(reply.update);
+                if let Ok(Ok(mut reply)) = peer.cluster.call_controller(&heartbeat).await {
+                    peer.cluster.merge_state(reply.take_update());
                 }
                 sleep(Duration::from_millis(500)).await;
             }

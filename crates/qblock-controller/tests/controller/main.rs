@@ -14,3 +14,4 @@ mod node;
 mod placement;
 mod raft;
 mod recovery;
+mod updates;

@@ -136,7 +136,9 @@ impl Process<'_> {
     }
 
     fn read_process_id(&self) -> Result<i32> {
-        Ok(fs::read_to_string(self.resolve_path("pid"))?.trim().parse()?)
+        // During a start, the previous identifier's last digits can follow an empty first line.
+        let text = fs::read_to_string(self.resolve_path("pid"))?;
+        Ok(text.lines().next().unwrap_or_default().parse()?)
     }
 
     /// A process locks its `pid` file while it runs, so a reused identifier is never signalled.

@@ -1,14 +1,15 @@
 //! The state and the sockets that pass from one executable to the next.
 //!
 //! They are in an anonymous file, whose descriptor [`DESCRIPTOR_VARIABLE`] names. It has a [`SavedGateway`] and
-//! then each worker's cached cluster state, both in the encoding of stored metadata.
+//! then the changes of each worker's cached cluster state, both in the encoding of stored metadata. The
+//! checkpoints are in further files.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::{env, iter};
 
-use qblock_encoding::{decode_value, encode_value, take_value};
+use qblock_encoding::{decode_value, encode_value, is_default, take_value};
 use qblock_nbd::{Address, Listener, Socket};
 use qblock_protocol::{ClusterVersion, SignedUpdate, VersionRange};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -16,6 +17,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
+use super::checkpoint::{WrittenCheckpoint, create_loaders};
 use crate::worker::{SavedWorker, WorkerSnapshot};
 use crate::{Gateway, GatewayConfig, GatewayError};
 
@@ -28,6 +30,12 @@ pub struct SavedGateway {
     reload_count: u64,
     listeners: Vec<(String, SavedSocket)>,
     workers: Vec<(SavedWorker, Vec<SavedSocket>)>,
+    /// One for each worker.
+    #[serde(default, skip_serializing_if = "is_default")]
+    checkpoint_descriptors: Vec<RawFd>,
+    /// The parts of the volumes that the checkpoints share.
+    #[serde(default, skip_serializing_if = "is_default")]
+    volume_descriptors: Vec<RawFd>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,9 +45,12 @@ enum SavedSocket {
 }
 
 pub(super) struct EncodedGateway {
-    pub gateway_bytes: Vec<u8>,
+    gateway_bytes: Vec<u8>,
+    /// `gateway_bytes` without the connections' buffered data, which can be 64 MiB for each. The check
+    /// does not interpret that data, and copying it would exceed its timeout on a busy machine.
+    pub check_bytes: Vec<u8>,
     cluster_states: Vec<Vec<SignedUpdate>>,
-    /// Those of the saved sockets.
+    /// Those of the saved sockets and the checkpoints.
     pub descriptors: Vec<OwnedFd>,
 }
 
@@ -54,6 +65,7 @@ impl Gateway {
     pub(super) fn encode_state(
         &self,
         snapshots: Vec<WorkerSnapshot<Socket>>,
+        checkpoints: &[WrittenCheckpoint],
     ) -> io::Result<EncodedGateway> {
         let (mut descriptors, mut cluster_states) = (Vec::new(), Vec::new());
         let (mut listeners, mut workers) = (Vec::new(), Vec::new());
@@ -78,20 +90,35 @@ impl Gateway {
             workers.push((saved, sockets.collect::<io::Result<_>>()?));
             cluster_states.push(cluster_state);
         }
-        let gateway_bytes = encode_value(&SavedGateway {
+        let (mut checkpoint_descriptors, mut volume_descriptors) = (Vec::new(), Vec::new());
+        for WrittenCheckpoint { file, volume_file, .. } in checkpoints {
+            checkpoint_descriptors.push(descriptors.push_mut(file.try_clone()?.into()).as_raw_fd());
+            volume_descriptors
+                .push(descriptors.push_mut(volume_file.try_clone()?.into()).as_raw_fd());
+        }
+        let mut saved = SavedGateway {
             name: self.config.client.name.clone(),
             cluster_version: cluster_version.expect("worker_count is positive"),
             reload_count: self.reload_count + 1,
             listeners,
             workers,
-        });
-        Ok(EncodedGateway { gateway_bytes, cluster_states, descriptors })
+            checkpoint_descriptors,
+            volume_descriptors,
+        };
+        let gateway_bytes = encode_value(&saved);
+        saved.workers.iter_mut().for_each(|(worker, _)| worker.truncate_buffers());
+        let check_bytes = encode_value(&saved);
+        Ok(EncodedGateway { gateway_bytes, check_bytes, cluster_states, descriptors })
     }
+}
+
+pub(super) fn create_anonymous_file() -> io::Result<File> {
+    Ok(memfd_create("qblock-reload", MemfdFlags::CLOEXEC)?.into())
 }
 
 impl EncodedGateway {
     pub fn write_file(&self) -> io::Result<File> {
-        let mut file = File::from(memfd_create("qblock-reload", MemfdFlags::CLOEXEC)?);
+        let mut file = create_anonymous_file()?;
         file.write_all(&self.gateway_bytes)?;
         file.write_all(&encode_value(&self.cluster_states))?;
         file.rewind()?;
@@ -146,6 +173,15 @@ impl Inheritance {
         saved: SavedGateway,
         cluster_states: Vec<Vec<SignedUpdate>>,
     ) -> io::Result<Self> {
+        let adopt_files = |descriptors: &[RawFd]| {
+            descriptors
+                .iter()
+                .map(|&it| Ok(adopt_descriptor(it)?.into()))
+                .collect::<io::Result<_>>()
+        };
+        let (files, volume_files) =
+            (adopt_files(&saved.checkpoint_descriptors)?, adopt_files(&saved.volume_descriptors)?);
+        let mut loaders = create_loaders(files, volume_files).into_iter();
         let SavedGateway { cluster_version, reload_count, listeners, workers, .. } = saved;
         let listeners = listeners.into_iter().map(|(_, socket)| match socket {
             SavedSocket::Tcp(it) => {
@@ -166,7 +202,8 @@ impl Inheritance {
         let workers =
             iter::zip(workers, cluster_states).map(|((saved, sockets), cluster_state)| {
                 let streams = sockets.into_iter().map(adopt_stream).collect::<io::Result<_>>()?;
-                Ok(WorkerSnapshot { saved, streams, cluster_state, cluster_version })
+                let checkpoint = loaders.next();
+                Ok(WorkerSnapshot { saved, streams, cluster_state, checkpoint, cluster_version })
             });
         Ok(Self {
             reload_count,

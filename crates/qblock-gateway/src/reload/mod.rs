@@ -1,25 +1,32 @@
 //! Replacing the executable of a running gateway, which keeps its listeners and connections.
 //!
-//! 1. The new executable checks the options in a child process, and the workers ask for the leader.
+//! 1. The new executable checks the options in a child process, and the workers ask for the leader. Each
+//!    worker's cached cluster state is written to a checkpoint.
 //! 2. The connections finish their requests and pause.
-//! 3. Each worker saves its state, and blocks its thread.
-//! 4. The child decodes that state. Until here, a failure lets the gateway continue.
+//! 3. Each worker saves its session and the changes since its checkpoint, and blocks its thread.
+//! 4. The child decodes that state, without the connections' buffered data. Until here, a failure lets
+//!    the gateway continue.
 //! 5. The process executes the new file, which inherits the state and the sockets.
 
+mod checkpoint;
 mod drain;
 mod inheritance;
 mod successor;
 
 use std::convert::Infallible;
 use std::io;
+use std::iter::zip;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 
+pub(crate) use self::checkpoint::CheckpointLoader;
+use self::checkpoint::WrittenCheckpoint;
 pub use self::inheritance::{Inheritance, SavedGateway};
-pub use self::successor::{CHECK_OPTION, Executable, Successor, answer_check};
+use self::successor::Successor;
+pub use self::successor::{CHECK_OPTION, Executable, answer_check};
 use crate::worker::Command;
 use crate::{Gateway, GatewayError};
 
@@ -47,32 +54,43 @@ pub enum ReloadError {
     Gateway(#[from] GatewayError),
 }
 
+/// A reload whose next step is the pause.
+pub struct PreparedReload {
+    successor: Successor,
+    /// One for each worker.
+    checkpoints: Vec<WrittenCheckpoint>,
+}
+
 impl Gateway {
-    /// Makes the checks that need no pause.
-    pub async fn prepare_reload(&self, executable: &Executable) -> Result<Successor, ReloadError> {
+    /// Does the work that needs no pause.
+    pub async fn prepare_reload(
+        &self,
+        executable: &Executable,
+    ) -> Result<PreparedReload, ReloadError> {
         let successor = executable.start_check().await?;
         self.pool.check_leader().await?;
-        Ok(successor)
+        Ok(PreparedReload { successor, checkpoints: self.pool.write_checkpoints().await? })
     }
 
     /// Returns only after a failure, when all connections continue. No negotiation may be running.
-    pub async fn reload(&self, successor: Successor) -> ReloadError {
-        let Err(error) = self.execute_successor(successor).await;
+    pub async fn reload(&self, prepared: PreparedReload) -> ReloadError {
+        let Err(error) = self.execute_successor(prepared).await;
         self.pool.resume_connections().await;
         error
     }
 
-    async fn execute_successor(&self, mut successor: Successor) -> Result<Infallible, ReloadError> {
+    async fn execute_successor(&self, prepared: PreparedReload) -> Result<Infallible, ReloadError> {
+        let PreparedReload { mut successor, checkpoints } = prepared;
         self.pool.pause_connections().await?;
-        let (_release_senders, saves): (Vec<_>, Vec<_>) = (self.pool.workers.iter())
-            .map(|worker| {
-                let (sender, release) = mpsc::channel();
-                (sender, worker.send_command(|reply| Command::Save { reply, release }))
+        let (_release_senders, saves): (Vec<_>, Vec<_>) = zip(&self.pool.workers, &checkpoints)
+            .map(|(worker, written)| {
+                let ((sender, release), checkpoint) = (mpsc::channel(), written.checkpoint.clone());
+                (sender, worker.send_command(|reply| Command::Save { checkpoint, reply, release }))
             })
             .unzip();
         let snapshots = try_join_all(saves).await?.into_iter().collect::<Result<_, _>>()?;
-        let encoded = self.encode_state(snapshots).map_err(ReloadError::Save)?;
-        successor.finish_check(&encoded.gateway_bytes).await?;
+        let encoded = self.encode_state(snapshots, &checkpoints).map_err(ReloadError::Save)?;
+        successor.finish_check(&encoded.check_bytes).await?;
         let file = encoded.write_file().map_err(ReloadError::Save)?;
         Err(successor.execute(&file, &encoded.descriptors).await)
     }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use std::{env, mem, ptr};
 
 use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::pipe::fcntl_setpipe_size;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Child;
 use tokio::task::yield_now;
@@ -31,6 +32,8 @@ const ACCEPTED_LINE: &[u8] = b"accepted\n";
 const READY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The connections are paused meanwhile.
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The state grows with the connections, and each refill of the pipe waits for the scheduler twice.
+const INPUT_PIPE_BYTES: usize = 1 << 20;
 
 /// The path and arguments with which this process was started.
 #[derive(Clone)]
@@ -41,7 +44,7 @@ pub struct Executable {
 }
 
 /// An executable whose check waits for the saved state.
-pub struct Successor {
+pub(super) struct Successor {
     executable: Executable,
     file_version: FileVersion,
     check: Child,
@@ -62,6 +65,7 @@ impl Executable {
         command.arg(format!("--{CHECK_OPTION}")).kill_on_drop(true);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let check = command.spawn().map_err(|error| self.create_execution_error(error))?;
+        check.stdin.iter().for_each(|input| _ = fcntl_setpipe_size(input, INPUT_PIPE_BYTES));
         let mut successor = Successor { executable: self.clone(), file_version, check };
         successor.exchange_bytes(None, READY_LINE, READY_TIMEOUT).await?;
         Ok(successor)
@@ -89,8 +93,8 @@ impl Executable {
 }
 
 impl Successor {
-    pub(super) async fn finish_check(&mut self, gateway_bytes: &[u8]) -> Result<(), ReloadError> {
-        self.exchange_bytes(Some(gateway_bytes), ACCEPTED_LINE, ACCEPTANCE_TIMEOUT).await?;
+    pub(super) async fn finish_check(&mut self, check_bytes: &[u8]) -> Result<(), ReloadError> {
+        self.exchange_bytes(Some(check_bytes), ACCEPTED_LINE, ACCEPTANCE_TIMEOUT).await?;
         // The next executable would not collect the child's exit status.
         self.check.kill().await.map_err(|error| self.executable.create_execution_error(error))
     }

@@ -5,12 +5,13 @@ mod saved_worker;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_client::{Client, ClientConfig, ExportName, VolumeError};
 use qblock_nbd::{ByteStream, ExportInfo, Session, WriteTracker};
 use qblock_protocol::{VolumeId, guard};
-use qblock_quorum::Cluster;
+use qblock_quorum::{Cluster, StateCheckpoint};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, interval, sleep, timeout};
@@ -58,6 +59,7 @@ pub enum Command<S> {
     ListExports(oneshot::Sender<Vec<String>>),
     GetCounters(oneshot::Sender<WorkerCounters>),
     CheckLeader(oneshot::Sender<bool>),
+    CreateCheckpoint(oneshot::Sender<StateCheckpoint>),
     /// See [`ConnectionTable::pause_connections`].
     Pause {
         scope: PauseScope,
@@ -67,6 +69,7 @@ pub enum Command<S> {
     FlushReplicas(oneshot::Sender<()>),
     /// Blocks the worker's thread from the save until the sender of `release` is dropped.
     Save {
+        checkpoint: Arc<StateCheckpoint>,
         reply: oneshot::Sender<Result<WorkerSnapshot<S>, ReloadError>>,
         release: std::sync::mpsc::Receiver<()>,
     },
@@ -273,6 +276,9 @@ impl<S: ByteStream> Worker<S> {
                 let _ = reply.send(WorkerCounters { nbd, client: self.client.get_counters() });
             }
             Command::CheckLeader(reply) => _ = reply.send(self.client.fetch_leader_state().await),
+            Command::CreateCheckpoint(reply) => {
+                _ = reply.send(self.client.cluster().create_checkpoint());
+            }
             Command::Pause { scope, max_wait, reply } => {
                 _ = reply.send(self.connections.pause_connections(scope, max_wait).await);
             }
@@ -280,8 +286,8 @@ impl<S: ByteStream> Worker<S> {
                 timeout(RELOAD_FLUSH_TIMEOUT, self.client.flush_replicas()).await.ok();
                 _ = reply.send(());
             }
-            Command::Save { reply, release } => {
-                _ = reply.send(self.save_state());
+            Command::Save { checkpoint, reply, release } => {
+                _ = reply.send(self.save_state(&checkpoint));
                 _ = release.recv();
             }
             Command::Resume(reply) => {

@@ -8,13 +8,14 @@ use qblock_client::{
 };
 use qblock_nbd::{ByteStream, SavedSession, SavedTracker, Session, WriteTracker};
 use qblock_protocol::{ClusterVersion, SignedUpdate, VolumeId};
-use qblock_quorum::Cluster;
+use qblock_quorum::{Cluster, StateCheckpoint};
 use serde::{Deserialize, Serialize};
 
 use super::Worker;
 use crate::ReloadError;
 use crate::assignment::{Assignment, AssignmentTable};
 use crate::connections::Registration;
+use crate::reload::CheckpointLoader;
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedWorker {
@@ -39,7 +40,10 @@ pub struct WorkerSnapshot<S> {
     pub saved: SavedWorker,
     /// One for each saved session.
     pub streams: Vec<S>,
+    /// The changes since the checkpoint.
     pub cluster_state: Vec<SignedUpdate>,
+    /// `None` directly after the save, and if the previous executable wrote no checkpoints.
+    pub checkpoint: Option<CheckpointLoader>,
     pub cluster_version: ClusterVersion,
 }
 
@@ -56,6 +60,11 @@ impl SavedWorker {
         self.client.list_stored_claims()
     }
 
+    pub fn truncate_buffers(&mut self) {
+        let sessions = self.connections.iter_mut().filter_map(|(it, _)| it.session.as_mut());
+        sessions.for_each(SavedSession::truncate_buffers);
+    }
+
     pub fn assign_volumes(&self, table: &AssignmentTable, worker_index: usize) -> Vec<Assignment> {
         self.volumes.keys().map(|name| table.assign_volume_to(name, Some(worker_index))).collect()
     }
@@ -67,10 +76,11 @@ impl<S> WorkerSnapshot<S> {
         cluster: Rc<Cluster>,
         config: ClientConfig,
     ) -> (Client, RestoredConnections<S>) {
-        let Self { saved, streams, cluster_state, .. } = self;
+        let Self { saved, streams, cluster_state, checkpoint, .. } = self;
         let SavedWorker { client, volumes, write_trackers, connections } = saved;
         let (connections, handles): (Vec<_>, _) = connections.into_iter().unzip();
-        cluster.restore_state(cluster_state);
+        cluster
+            .restore_state(cluster_state, || checkpoint.expect("the changes have a checkpoint")());
         let (client, handles) = Client::restore_session(cluster, config, client, handles);
         let connections = connections.into_iter().zip(handles).collect();
         (client, RestoredConnections { volumes, write_trackers, connections, streams })
@@ -79,7 +89,10 @@ impl<S> WorkerSnapshot<S> {
 
 impl<S: ByteStream> Worker<S> {
     /// Requires all connections to be paused. The result is valid until a task of this thread runs.
-    pub fn save_state(&self) -> Result<WorkerSnapshot<S>, ReloadError> {
+    pub fn save_state(
+        &self,
+        checkpoint: &StateCheckpoint,
+    ) -> Result<WorkerSnapshot<S>, ReloadError> {
         let (mut connections, mut streams) = (Vec::new(), Vec::new());
         let mut write_trackers = BTreeMap::new();
         for connection in self.connections.list_connections() {
@@ -108,7 +121,8 @@ impl<S: ByteStream> Worker<S> {
         Ok(WorkerSnapshot {
             saved: SavedWorker { client, volumes, write_trackers, connections },
             streams,
-            cluster_state: self.client.cluster().save_state(),
+            cluster_state: self.client.cluster().save_state(checkpoint),
+            checkpoint: None,
             cluster_version: self.client.cluster().state().cluster_version(),
         })
     }

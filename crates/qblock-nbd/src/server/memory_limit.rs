@@ -10,7 +10,7 @@ use crate::wire::{MAX_PAYLOAD_BYTES, RequestHeader};
 /// A connection that holds less may start a request, whatever the others hold.
 const OWN_BYTES: usize = 512 << 10;
 const MAX_CONNECTION_BYTES: usize = 64 << 20;
-/// Limit of what all connections hold beyond [`OWN_BYTES`]. A volume starts at most 16 MiB, so more
+/// Limit of what all connections hold beyond [`OWN_BYTES`]. A volume starts at most 24 MiB, so more
 /// would only move the wait out of the socket.
 const MAX_SHARED_BYTES: usize = 128 << 20;
 /// The state of a request, without its payload.

@@ -46,6 +46,16 @@ pub struct SavedSession {
     pub(super) order: ConnectionOrder,
 }
 
+impl SavedSession {
+    /// Leaves at most one byte of input and of output, so the encoding still has every type. The
+    /// session cannot be restored afterwards.
+    pub fn truncate_buffers(&mut self) {
+        self.input.truncate(1);
+        self.output.truncate(1);
+        self.output.iter_mut().for_each(|bytes| bytes.truncate(1));
+    }
+}
+
 impl<S, T> PauseControl<S, T> {
     /// `initial_stamp` is the `backlog_stamp` of a restored session.
     pub fn new(initial_stamp: Option<T>) -> Self {

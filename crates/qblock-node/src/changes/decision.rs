@@ -3,22 +3,25 @@
 //! Each phase needs a certificate (R20). But reads wait for an abort if one of the change's two voters
 //! is down, and must not wait for witnesses. So the activation is proposed only after both voters have
 //! promised its ballot, and a voter that has not done so aborts without witnesses. No restore can then
-//! lead to another outcome. See `journal/outcome-of-a-change.md`.
+//! lead to another outcome. After the promises, the joining node replaces the witnesses, and `comparison`
+//! keeps a restored member from deciding again. See `journal/outcome-of-a-change.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::change::{
-    ChangeId, ChangeVotes, DecisionBallot, DecisionRegister, VoteOnChanges,
+    ChangeId, ChangeVotes, DecisionBallot, DecisionRegister, VoteOnAborts, VoteOnChanges,
 };
 use qblock_protocol::{
-    ChangeOutcome, GroupEntry, NodeId, QUORUM_SIZE, REPLICA_COUNT, StateUpdate, guard,
+    ChangeOutcome, GroupEntry, NodeId, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, StateUpdate,
+    guard,
 };
 use qblock_quorum::{VoterPosition, WitnessPolicy};
 
+use super::comparison::list_awaited_participants;
 use super::outcome::publish_outcomes;
-use crate::membership::{Decision, MetadataChange};
+use crate::membership::{Decision, MetadataChange, store_position, store_source_positions};
 use crate::repair::cast_member_vote;
 use crate::replica::Replica;
 use crate::voted_sequences::VoteScope;
@@ -46,6 +49,7 @@ impl ChangeTally {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum PositionHolders {
     VotersAndWitnesses,
+    VotersAndJoiningNode,
     Voters,
 }
 
@@ -62,10 +66,21 @@ pub(super) async fn handle_vote_on_changes(
     replica: &Replica,
     request: VoteOnChanges,
 ) -> Option<ChangeVotes> {
+    handle_vote_on_aborts(replica, VoteOnAborts { request, excluded_ids: Vec::new() }).await
+}
+
+pub(super) async fn handle_vote_on_aborts(
+    replica: &Replica,
+    VoteOnAborts { request, excluded_ids }: VoteOnAborts,
+) -> Option<ChangeVotes> {
     let VoteOnChanges { update, ballot, proposals } = request;
     replica.cluster.merge_state(update);
-    let registers =
-        proposals.iter().map(|&proposal| cast_vote(replica, ballot, proposal)).collect();
+    let registers = proposals.iter().map(|&proposal @ (change_id, _)| {
+        let may_vote = list_awaited_participants(replica, change_id).is_empty()
+            || excluded_ids.contains(&change_id);
+        may_vote.then(|| cast_vote(replica, ballot, proposal))?
+    });
+    let registers = registers.collect();
     let group_ids = proposals.iter().map(|&((group_id, _), _)| group_id);
     let update = replica.cluster.state().select_entries(group_ids, []);
     Some(ChangeVotes {
@@ -102,7 +117,7 @@ fn cast_vote(
 }
 
 /// Returns the stored or initial register of an undecided change.
-fn get_decision(replica: &Replica, change_id: ChangeId) -> Option<Decision> {
+pub(super) fn get_decision(replica: &Replica, change_id: ChangeId) -> Option<Decision> {
     let group = get_undecided_group(replica, change_id)?;
     let stored = replica.journal.metadata().decisions.get(&change_id.0).copied();
     let stored = stored.filter(|stored| stored.group.epoch == group.epoch);
@@ -114,7 +129,7 @@ fn get_decision(replica: &Replica, change_id: ChangeId) -> Option<Decision> {
 /// and can no longer give it.
 fn is_activation_excluded(replica: &Replica, change_id: ChangeId) -> bool {
     get_decision(replica, change_id).is_some_and(|decision| {
-        replica.identity.may_vote(&decision.group)
+        replica.identity.is_trusted_voter(&decision.group)
             && decision.register.promise > DecisionBallot::ACTIVATION
             && !(decision.has_promised_activation && guard!("R20.abort-after-promise"))
     })
@@ -251,7 +266,7 @@ async fn collect_votes(
                 REPLICA_COUNT => true,
                 QUORUM_SIZE if !guard!("R20.change") => true,
                 QUORUM_SIZE => {
-                    let holders = select_holders(replica, change_id, tally.outcome);
+                    let holders = select_holders(replica, change_id, ballot, tally);
                     let key = (node_ids, holders);
                     *is_pair_stored.entry(key.clone()).or_insert_with(|| {
                         let voters = Vec::from_iter(key.0.iter().map(|node_id| positions[node_id]));
@@ -276,15 +291,30 @@ async fn collect_votes(
 fn select_holders(
     replica: &Replica,
     change_id: ChangeId,
-    outcome: Option<ChangeOutcome>,
+    ballot: DecisionBallot,
+    tally: &ChangeTally,
 ) -> PositionHolders {
+    // The rebooted members await this node only for a pair with the leaving member.
+    let replaces_witnesses = |ReplicaSetChange { leaving, joining }| {
+        replica.identity.get_member() == Some(joining)
+            && (tally.list_grantors(ballot).contains(&leaving.node_id)
+                || !guard!("R20.voters-need-witnesses"))
+    };
     // A joining node of an earlier build proposes the activation without promises.
-    match outcome != Some(ChangeOutcome::Activate)
+    if tally.outcome != Some(ChangeOutcome::Activate)
         && is_activation_excluded(replica, change_id)
         && guard!("R20.abort-without-witnesses")
     {
-        true => PositionHolders::Voters,
-        false => PositionHolders::VotersAndWitnesses,
+        PositionHolders::Voters
+    } else if ballot > DecisionBallot::ACTIVATION
+        && get_undecided_group(replica, change_id)
+            .and_then(|it| it.change)
+            .is_some_and(replaces_witnesses)
+        && guard!("R20.joining-node-replaces-witnesses")
+    {
+        PositionHolders::VotersAndJoiningNode
+    } else {
+        PositionHolders::VotersAndWitnesses
     }
 }
 
@@ -298,6 +328,15 @@ async fn store_positions(
     match holders {
         PositionHolders::VotersAndWitnesses => {
             cluster.certify_votes(voters, WitnessPolicy::Required).await.is_ok()
+        }
+        PositionHolders::VotersAndJoiningNode => {
+            let (member, members) =
+                (replica.identity.get_member(), [voters[0].member, voters[1].member]);
+            // The exchange stores later positions, which cover the votes only within the same start.
+            let is_stored = store_source_positions(replica, members, []).await.is_ok()
+                && voters.iter().all(|voter| store_position(replica, voter.to_witness()));
+            replica.log.wait_until_positions_durable().await;
+            is_stored && replica.identity.get_member() == member
         }
         PositionHolders::Voters => {
             let positions = Vec::from_iter(voters.iter().map(|voter| voter.to_witness()));
@@ -319,5 +358,15 @@ async fn request_votes(
         return handle_vote_on_changes(replica, request).await;
     }
     // The reply waits for the voter's disk, so it has `call_timeout`, not `reply_timeout`.
-    replica.cluster.call_node(node_id, &request).await.ok()?
+    let votes = replica.cluster.call_node(node_id, &request).await.ok()??;
+    replica.cluster.merge_state(votes.update.clone());
+    let excluded_ids: Vec<_> = (proposals.iter().zip(&votes.registers))
+        .filter_map(|(&(change_id, _), register)| register.is_none().then_some(change_id))
+        .filter(|&change_id| is_activation_excluded(replica, change_id))
+        .collect();
+    if excluded_ids.is_empty() || !guard!("R20.abort-without-comparison") {
+        return Some(votes);
+    }
+    let reply = replica.cluster.call_node(node_id, &VoteOnAborts { request, excluded_ids }).await;
+    reply.ok().flatten().or(Some(votes))
 }

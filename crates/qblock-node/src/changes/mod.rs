@@ -1,13 +1,14 @@
 //! Replica set changes (R6 to R8, R13).
 //!
 //! The receiver of an offer decides in `admission`, and `join` performs the change with `catch_up`,
-//! `decision` and `outcome`. `source` supplies the payload. Every participant runs `abort_timers`.
+//! `decision`, `comparison` and `outcome`. `source` supplies the payload. Every participant runs `abort_timers`.
 
 mod abort_timers;
 mod admission;
 mod attempts;
 mod cached_copies;
 mod catch_up;
+mod comparison;
 mod decision;
 mod earlier_copies;
 mod join;
@@ -22,6 +23,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future;
 use qblock_protocol::message::change::{
     ChangeId, ChangeReason, ExtendChanges, Offer, OfferGroups, OfferReply, OfferStatus,
 };
@@ -36,6 +38,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use self::abort_timers::{AbortTimers, TimerAction};
 use self::admission::{OfferedSlots, get_space_class};
 pub(crate) use self::cached_copies::report_cached_copy;
+use self::comparison::{describe_wait, report_to_joining_nodes};
 use self::decision::{get_undecided_group, propose_abort};
 use self::join::{Join, JoinError};
 pub(crate) use self::outcome::record_outcomes;
@@ -98,6 +101,7 @@ impl Changes {
             }))
             .route(bind_handler(&self.replica, source::handle_fetch_current_block))
             .route(bind_handler(&self.replica, decision::handle_vote_on_changes))
+            .route(bind_handler(&self.replica, decision::handle_vote_on_aborts))
             .route(bind_handler(&self.replica, rebuild::handle_collect_copies))
             .route(bind_handler(&self.replica, cached_copies::handle_list_cached_copies))
     }
@@ -105,6 +109,7 @@ impl Changes {
     pub fn extend_report(&self, report: &mut NodeReport) {
         report.change_backlog_count += self.replica.groups.borrow().count_joining_groups() as u64;
         report.is_replacing = self.replica.groups.borrow().count_replacement_slots() > 0;
+        report.wait_reasons.extend(describe_wait(&self.replica));
         for (reason, &received_bytes) in self.received_bytes.borrow().iter() {
             let name = match reason {
                 ChangeReason::Replacement => "replacement",
@@ -148,7 +153,11 @@ impl Changes {
             match action {
                 TimerAction::Abort(expired_ids) => {
                     let start_time = Instant::now();
-                    let is_contended = propose_abort(replica, &expired_ids, &mut round).await;
+                    let (is_contended, ()) = future::join(
+                        propose_abort(replica, &expired_ids, &mut round),
+                        report_to_joining_nodes(replica, &expired_ids),
+                    )
+                    .await;
                     // A random delay lets one of several competing proposers finish.
                     let fraction = replica.cluster.generate_random() as f64 / u64::MAX as f64;
                     let mut max_delay = replica.config.membership.change_timeout;

@@ -3,6 +3,7 @@
 //! Each mutation here must follow `DurableLog::wait_for_space` for `MUTATIONS_PER_COMMIT` mutations.
 
 mod reachability;
+mod sweep_bases;
 mod water_marks;
 
 use std::cell::RefCell;
@@ -15,6 +16,7 @@ use qblock_store::{ReadError, Reservation, Scope, Store, WriteError};
 use tokio::task::yield_now;
 
 pub(crate) use self::reachability::count_merged_layers;
+use self::sweep_bases::SweepBases;
 pub(crate) use self::water_marks::count_excess_copies;
 use crate::NodeCounters;
 use crate::events::Events;
@@ -42,6 +44,7 @@ pub(crate) struct Entries {
     pub(crate) journal: Rc<Journal>,
     pub(crate) counters: Rc<RefCell<NodeCounters>>,
     pub(crate) events: Rc<Events>,
+    pub(crate) sweep_bases: RefCell<SweepBases>,
 }
 
 impl Entries {

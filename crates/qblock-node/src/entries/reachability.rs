@@ -107,6 +107,7 @@ impl Entries {
         let result = (self.iter_layers(key, volume.iter_merged_chain(key.layer_id)))
             .try_for_each(|(layer_id, _)| self.drop_if_unreachable(BlockKey { layer_id, ..key }));
         if result.is_err() {
+            self.sweep_bases.borrow_mut().remove_base(volume_id);
             self.journal.append(Change::SweptLayers { volume_id, merged_layer_count: 0 });
             self.events.collection_needed.notify_one();
         }

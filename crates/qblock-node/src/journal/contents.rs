@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use qblock_encoding::is_default;
+use qblock_protocol::message::block::ReleaseExpiredSlots;
 use qblock_protocol::{AttachEpoch, GroupId, Revision, StateUpdate, VolumeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,7 @@ use crate::membership::{Metadata, MetadataChange};
 use crate::pending_limits::{LimitChange, LimitLedger};
 use crate::repair::ScrubCursor;
 use crate::rows::{LedgerChange, RowLedger};
+use crate::service::{ExpiredSpace, ReservationLedger};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -40,6 +43,11 @@ pub(crate) enum Change {
     AcknowledgedQuota(u64),
     /// See [`Contents::checked_revision`].
     CheckedRevision(Revision),
+    /// Sets an entry of [`Contents::reservation_ledger`]. An empty `space` removes it.
+    Reservation {
+        release: ReleaseExpiredSlots,
+        space: ExpiredSpace,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -55,6 +63,8 @@ pub(super) struct Contents {
     /// The node has dropped its surplus and cached copies of the blocks that were purged up to this
     /// revision.
     pub checked_revision: Option<Revision>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reservation_ledger: ReservationLedger,
 }
 
 impl Contents {
@@ -76,6 +86,12 @@ impl Contents {
             Change::AcknowledgedQuota(bytes) => self.acknowledged_quota_bytes = Some(bytes),
             Change::CheckedRevision(revision) => self.checked_revision = Some(revision),
             Change::Rows(change) => self.row_ledger.apply_change(change),
+            Change::Reservation { release, space } if is_default(&space) => {
+                self.reservation_ledger.remove(&release);
+            }
+            Change::Reservation { release, space } => {
+                self.reservation_ledger.insert(release, space);
+            }
         }
     }
 

@@ -27,6 +27,7 @@ use crate::membership::{Metadata, MetadataChange};
 use crate::pending_limits::LimitLedger;
 use crate::repair::ScrubCursor;
 use crate::rows::RowLedger;
+use crate::service::ReservationLedger;
 
 #[derive(Default)]
 pub(crate) struct Journal {
@@ -84,6 +85,10 @@ impl Journal {
 
     pub fn row_ledger(&self) -> Ref<'_, RowLedger> {
         Ref::map(self.contents.borrow(), |contents| &contents.row_ledger)
+    }
+
+    pub fn reservation_ledger(&self) -> Ref<'_, ReservationLedger> {
+        Ref::map(self.contents.borrow(), |contents| &contents.reservation_ledger)
     }
 
     pub fn floors(&self) -> Ref<'_, Floors> {

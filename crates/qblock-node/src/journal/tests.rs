@@ -254,6 +254,32 @@ async fn recovers_snapshot_that_exceeds_allocated_space() {
     assert_eq!(recovered.encode_snapshot(&state), journal.encode_snapshot(&state));
 }
 
+/// An open bug; see `journal/bugs/rebuild-hangs-upgraded-full-nodes.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "SnapshotSpaceRequired")]
+async fn stores_incompressible_snapshot_that_exceeds_allocated_space_on_full_filesystem() {
+    let (disk, journal, state) = (MemoryDisk::new(1), Journal::default(), ClusterState::default());
+    let write_journal = async {
+        let config = StoreConfig::with_slot_count(ClusterId::new(1), 1, 2000, 1);
+        let (store, _) = Store::open(Rc::new(disk.clone()), config).await.unwrap();
+        disk.set_capacity(disk.get_allocated_bytes());
+        for index in 0..store.get_max_state_bytes() as u32 / 3 {
+            // Multiplication by an odd constant scatters the values, so they do not compress.
+            let merged_layer_count = index.wrapping_mul(0x9e37_79b9);
+            journal.append(Change::SweptLayers {
+                volume_id: VolumeId::new(index),
+                merged_layer_count,
+            });
+        }
+        journal.write_queue(&store, &state).ok();
+        store.wait_for_state_space().await.unwrap();
+
+        journal.write_queue(&store, &state).unwrap();
+    };
+
+    LocalSet::new().run_until(write_journal).await;
+}
+
 #[test]
 fn refuses_journal_of_another_format_version() {
     let result = recover_journal(&[5]);

@@ -5,8 +5,10 @@
 //! earlier. If two members have lost such a decision, they would be a majority without it.
 //!
 //! The node has cast no vote in the group since its start, so an adoption equals a write-back that
-//! arrived before its stop. It obeys the fences that the node had then, not those that it merged since.
+//! arrived before its stop. It obeys the fences that the node had then, not those that it merged since,
+//! also after a restart. A partner does not count while the node lacks the space for one of its records.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{TryStreamExt, stream};
@@ -14,6 +16,7 @@ use qblock_protocol::message::block::VoteError;
 use qblock_protocol::message::change::{
     DifferentEntries, ListDifferentEntries, ListRecentEntries, ReadUnverifiedCopy, RecentEntries,
 };
+use qblock_protocol::message::pending_limit::SuspendPendingLimit;
 use qblock_protocol::message::repair::Entry;
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
@@ -21,10 +24,10 @@ use qblock_protocol::{
     NodeId, PayloadStatus, RecordKind, VolumeId, guard,
 };
 use qblock_quorum::CallError;
-use qblock_store::{AcceptKind, Reservation, SpaceClass};
+use qblock_store::{AcceptKind, Reservation, SpaceClass, WriteError};
 
 use super::CALL_ATTEMPT_COUNT;
-use super::metadata::MetadataChange;
+use super::metadata::{AdoptionProgress, MetadataChange};
 use super::positions::is_same_boot;
 use crate::entries::{LISTING_PAGE_SIZE, MUTATIONS_PER_COMMIT, is_floor_ballot};
 use crate::replica::Replica;
@@ -32,6 +35,14 @@ use crate::replica::Replica;
 /// Number of groups in one request. The digests of each take up to 640 bytes.
 const REQUEST_GROUP_COUNT: usize = 256;
 const CONCURRENT_ADOPTION_COUNT: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum AdoptionError {
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error("the store has refused a listed record: {0}")]
+    Store(#[from] WriteError),
+}
 
 /// What this start has recovered.
 #[derive(Default)]
@@ -43,6 +54,8 @@ pub(crate) struct BootEntries {
     /// The partners whose process has run since before the end of the recovered log. Such a partner
     /// has every decision with three votes that the log lacks.
     uninterrupted_partners: BTreeSet<Member>,
+    /// The partners that have listed a record which the store has refused.
+    refused_partners: BTreeSet<Member>,
 }
 
 /// Makes an unconfirmed start adopt, and every later one until a confirmation. Call it before the node
@@ -57,12 +70,51 @@ pub(crate) fn prepare_adoption(replica: &Replica) {
         return;
     };
     let state = replica.cluster.state();
+    let fences =
+        BTreeMap::from_iter(state.iter_volumes().map(|it| (it.volume_id, it.attach_epoch)));
+    if replica.journal.metadata().adoption.is_none() && guard!("R9.adoption-keeps-first-fences") {
+        let progress =
+            AdoptionProgress { fences: fences.clone(), counted_partners: BTreeSet::new() };
+        replica.journal.append_metadata(MetadataChange::SetAdoption(Some(progress)));
+    }
     replica.identity.boot_entries.replace(BootEntries {
-        fences: state.iter_volumes().map(|it| (it.volume_id, it.attach_epoch)).collect(),
+        fences,
         groups: state.iter_groups().map(|(group_id, &group)| (group_id, group)).collect(),
         positions,
-        uninterrupted_partners: BTreeSet::new(),
+        ..BootEntries::default()
     });
+}
+
+/// Call it before `partner`'s comparison counts. Each later vote awaits the journal.
+pub(super) fn record_counted_partner(replica: &Replica, partner: Member) {
+    let is_new = (replica.journal.metadata().adoption.as_ref())
+        .is_some_and(|progress| !progress.counted_partners.contains(&partner));
+    if is_new && guard!("R9.adoption-records-counted-partner") {
+        replica.journal.append_metadata(MetadataChange::AddCountedPartner(partner));
+    }
+}
+
+/// Call it before a confirmed start votes, which it may do without having counted both partners.
+pub(super) fn clear_adoption_progress(replica: &Replica) {
+    if replica.journal.metadata().adoption.is_some() {
+        replica.journal.append_metadata(MetadataChange::SetAdoption(None));
+    }
+}
+
+/// Returns whether the store has refused a record of a partner that has yet to count.
+pub(super) fn has_refused_record(replica: &Replica) -> bool {
+    let boot = replica.identity.boot_entries.borrow();
+    boot.refused_partners.iter().any(|&partner| !replica.identity.is_compared(partner))
+}
+
+/// Returns the highest fence under which this node can have voted in a group of `partner`.
+fn get_voted_fence(replica: &Replica, partner: Member, volume_id: VolumeId) -> AttachEpoch {
+    let (metadata, boot) = (replica.journal.metadata(), replica.identity.boot_entries.borrow());
+    let fences = match &metadata.adoption {
+        Some(progress) if !progress.counted_partners.contains(&partner) => &progress.fences,
+        _ => &boot.fences,
+    };
+    fences.get(&volume_id).copied().unwrap_or_default()
 }
 
 fn collect_positions(replica: &Replica) -> BTreeMap<NodeId, Witness> {
@@ -83,7 +135,10 @@ pub(super) fn find_shared_group(
 
 /// Does nothing unless the node has uncertified votes, and has yet to adopt from `partner`, whose
 /// present boot this node must have compared.
-pub(super) async fn adopt_entries(replica: &Replica, partner: Witness) -> Result<(), CallError> {
+pub(super) async fn adopt_entries(
+    replica: &Replica,
+    partner: Witness,
+) -> Result<(), AdoptionError> {
     {
         let mut boot = replica.identity.boot_entries.borrow_mut();
         let recovered = boot.positions.get(&partner.member.node_id);
@@ -91,11 +146,17 @@ pub(super) async fn adopt_entries(replica: &Replica, partner: Witness) -> Result
             boot.uninterrupted_partners.insert(partner.member);
         }
     }
-    let result = match adopt_different_entries(replica, partner).await {
+    // A refusal ends no listing, because a later record can free the space for the next attempt.
+    let refusal = Cell::new(None);
+    let result = match adopt_different_entries(replica, partner, &refusal).await {
         Err(error) if error.is_unknown_method() => {
-            adopt_recent_entries(replica, partner.member).await
+            adopt_recent_entries(replica, partner.member, &refusal).await
         }
         result => result,
+    };
+    let result = match refusal.take() {
+        Some(error) if guard!("R9.adoption-awaits-space") => Err(AdoptionError::Store(error)),
+        _ => result.map_err(AdoptionError::Call),
     };
     result.inspect_err(|error| {
         tracing::warn!(partner = ?partner.member, %error, "cannot adopt the records of a partner");
@@ -123,7 +184,11 @@ fn needs_adoption(replica: &Replica, partner: Member, group_id: GroupId) -> bool
     })
 }
 
-async fn adopt_different_entries(replica: &Replica, partner: Witness) -> Result<(), CallError> {
+async fn adopt_different_entries(
+    replica: &Replica,
+    partner: Witness,
+    refusal: &Cell<Option<WriteError>>,
+) -> Result<(), CallError> {
     if !is_adopting(replica, partner.member) {
         return Ok(());
     }
@@ -147,7 +212,7 @@ async fn adopt_different_entries(replica: &Replica, partner: Witness) -> Result<
         let DifferentEntries { entries, completed_group_count, next, update } =
             reply.ok_or(CallError::Refused(VoteError::Abstained))?;
         replica.cluster.merge_state(update);
-        store_entries(replica, partner.member, entries).await?;
+        store_entries(replica, partner.member, &entries, refusal).await?;
         group_ids.drain(..request.groups.len().min(completed_group_count as usize));
         after = next.filter(|_| group_ids.first().is_some_and(is_needed));
         group_ids.retain(is_needed);
@@ -155,7 +220,11 @@ async fn adopt_different_entries(replica: &Replica, partner: Witness) -> Result<
     Ok(())
 }
 
-async fn adopt_recent_entries(replica: &Replica, partner: Member) -> Result<(), CallError> {
+async fn adopt_recent_entries(
+    replica: &Replica,
+    partner: Member,
+    refusal: &Cell<Option<WriteError>>,
+) -> Result<(), CallError> {
     let mut after = None;
     while let Some(sender) = replica.identity.get_member()
         && is_adopting(replica, partner)
@@ -169,7 +238,7 @@ async fn adopt_recent_entries(replica: &Replica, partner: Member) -> Result<(), 
             let group = groups.get(&replica.voter.compute_group_id(key))?;
             Some((Entry { key, state, committed_predecessor: None }, group.epoch))
         });
-        store_entries(replica, partner, entries).await?;
+        store_entries(replica, partner, &Vec::from_iter(entries), refusal).await?;
         if after.is_none() {
             break;
         }
@@ -177,15 +246,28 @@ async fn adopt_recent_entries(replica: &Replica, partner: Member) -> Result<(), 
     Ok(())
 }
 
+/// Stores the highest acceptable entry of each key. Sets `refusal` if the store refuses one.
 async fn store_entries(
     replica: &Replica,
     partner: Member,
-    entries: impl IntoIterator<Item = (Entry, GroupEpoch)>,
+    entries: &[(Entry, GroupEpoch)],
+    refusal: &Cell<Option<WriteError>>,
 ) -> Result<(), CallError> {
-    let adoptions = (entries.into_iter())
-        .map(|(entry, group_epoch)| Ok(Adoption { replica, partner, group_epoch, entry }));
-    stream::iter(adoptions)
-        .try_for_each_concurrent(CONCURRENT_ADOPTION_COUNT, Adoption::store_entry)
+    stream::iter(entries.chunk_by(|(first, _), (second, _)| first.key == second.key).map(Ok))
+        .try_for_each_concurrent(CONCURRENT_ADOPTION_COUNT, async |key_entries| {
+            for &(entry, group_epoch) in key_entries {
+                match (Adoption { replica, partner, group_epoch, entry }).store_entry().await {
+                    Err(AdoptionError::Call(error)) => return Err(error),
+                    Err(AdoptionError::Store(error)) => {
+                        replica.identity.boot_entries.borrow_mut().refused_partners.insert(partner);
+                        refusal.set(Some(error));
+                        break;
+                    }
+                    Ok(()) => {}
+                }
+            }
+            Ok(())
+        })
         .await
 }
 
@@ -225,23 +307,41 @@ impl Adoption<'_> {
 
     /// Returns whether the entry is pending under a ballot that the node could accept before its stop.
     fn is_pending_record_acceptable(&self) -> bool {
-        let Self { replica, entry: Entry { key, state, .. }, .. } = *self;
-        let fence = replica.identity.boot_entries.borrow().fences.get(&key.volume_id).copied();
+        let Self { replica, partner, entry: Entry { key, state, .. }, .. } = *self;
+        let fence = get_voted_fence(replica, partner, key.volume_id);
         let local = replica.entries.get_block_state(key);
         guard!("R9.adoption-of-pending-record")
             && !state.is_committed
             && !is_floor_ballot(state.ballot)
-            && local.check_ballot(state.ballot, fence.unwrap_or_default()).is_ok()
+            && local.check_ballot(state.ballot, fence).is_ok()
     }
 
-    /// Skips a pending record for which this node has no space, or `partner` no intact payload.
-    async fn store_entry(self) -> Result<(), CallError> {
+    /// Reserves a slot as a write-back does, falling back to those that R15 retains. The suspension stays
+    /// current, because this node sends `partner` no limit before that partner counts.
+    async fn reserve_slot(&self) -> Result<Reservation, AdoptionError> {
+        let Self { replica, partner, entry: Entry { key, .. }, .. } = *self;
+        let store = &replica.store;
+        let class = if store.has_slot(key) { SpaceClass::Overwrite } else { SpaceClass::Repair };
+        let result = store.reserve(class, 1).await;
+        if result.is_err()
+            && guard!("R9.adoption-uses-retained-slots")
+            && let Some(grantor) = replica.identity.get_member()
+            && call_partner(replica, partner, &SuspendPendingLimit { grantor }).await?.is_some()
+            && is_adopting(replica, partner)
+        {
+            return Ok(store.reserve(SpaceClass::WriteBack, 1).await?);
+        }
+        Ok(result?)
+    }
+
+    /// Skips an unreplicated pending record for which `partner` has no intact payload.
+    async fn store_entry(self) -> Result<(), AdoptionError> {
         let Self { replica, partner, entry: Entry { key, state, .. }, .. } = self;
         let (store, BlockState { ballot, record, .. }) = (&replica.store, state);
         if !self.is_permitted() {
             return Ok(());
         }
-        let (mut content, mut slot) = (None, Reservation::default());
+        let (mut content, mut slot) = (None, Ok(Reservation::default()));
         if record.kind != RecordKind::Payload || store.has_payload(key, record.version) {
             content = Some(Content::Omitted);
         } else if state.payload_status == PayloadStatus::Present
@@ -251,17 +351,36 @@ impl Adoption<'_> {
             let request = ReadUnverifiedCopy { key, version: record.version };
             let block = call_partner(replica, partner, &request).await?;
             content = block.filter(|block| block.verify(key).is_ok()).map(Content::Block);
-            let class =
-                if store.has_slot(key) { SpaceClass::Overwrite } else { SpaceClass::Repair };
-            slot = store.reserve(class, 1).await.unwrap_or_default();
+            if content.is_some() {
+                slot = self.reserve_slot().await;
+            }
         }
         replica.log.wait_for_space(MUTATIONS_PER_COMMIT + 1, 0).await;
         if !self.is_permitted() {
             return Ok(());
         }
-        replica.entries.repair_entry(&self.entry);
-        if let Some(content) = content.filter(|_| self.is_pending_record_acceptable()) {
-            store.accept_as(AcceptKind::Replicated, key, ballot, record, &content, &mut slot).ok();
+        replica.entries.apply_partner_entry(&self.entry)?;
+        if !self.is_pending_record_acceptable() {
+            return Ok(());
+        }
+        match (content, slot) {
+            (Some(content), Ok(mut slot)) => {
+                store.accept_as(
+                    AcceptKind::Replicated,
+                    key,
+                    ballot,
+                    record,
+                    &content,
+                    &mut slot,
+                )?;
+            }
+            // R15 retains no slot for a replicated version, which needs none (R1).
+            _ if state.is_replicated && guard!("R9.adoption-without-payload") => {
+                store.accept_without_payload(key, ballot, record)?;
+                replica.events.report_incomplete_key(key);
+            }
+            (_, Err(error)) => return Err(error),
+            (None, Ok(_)) => {}
         }
         Ok(())
     }

@@ -1,11 +1,12 @@
 //! Lists the entries that a partner adopts before it votes (R9). This node need not vote itself.
 
 use std::collections::BTreeSet;
+use std::iter::once;
 
 use qblock_protocol::message::change::{
     DifferentEntries, ListDifferentEntries, ListRecentEntries, RecentEntries,
 };
-use qblock_protocol::{GroupId, RecordKind};
+use qblock_protocol::{Ballot, BlockKey, BlockState, GroupId, RecordKind, guard};
 use qblock_store::Scope;
 use tokio::task::yield_now;
 
@@ -22,6 +23,7 @@ pub(super) async fn handle_list_different_entries(
         return None;
     }
     let (mut entries, mut listed_ids, mut completed_group_count) = (Vec::new(), BTreeSet::new(), 0);
+    let mut key_count = 0;
     for (group_id, digests) in groups {
         let group = replica.cluster.state().get_group(group_id).copied();
         let start = after.take();
@@ -29,13 +31,16 @@ pub(super) async fn handle_list_different_entries(
             && let bucket_mask @ 1.. = compare_buckets(replica, group_id, &digests)
         {
             let scope = Scope::GroupBuckets(group_id, bucket_mask);
-            let listed =
-                replica.store.list_entries(&scope, start, LISTING_PAGE_SIZE - entries.len());
-            let create_entry =
-                |(key, state)| (replica.entries.create_entry(key, state), group.epoch);
-            entries.extend(listed.into_iter().map(create_entry));
+            let listed = replica.store.list_entries(&scope, start, LISTING_PAGE_SIZE - key_count);
+            key_count += listed.len();
+            for &(key, state) in &listed {
+                let states = once(state).chain(list_lower_pending_states(replica, key, state));
+                entries.extend(
+                    states.map(|state| (replica.entries.create_entry(key, state), group.epoch)),
+                );
+            }
             listed_ids.insert(group_id);
-            after = entries.get(LISTING_PAGE_SIZE - 1).map(|(entry, _)| entry.key);
+            after = listed.last().filter(|_| key_count == LISTING_PAGE_SIZE).map(|&(key, _)| key);
             if after.is_some() {
                 break;
             }
@@ -46,6 +51,23 @@ pub(super) async fn handle_list_different_entries(
     let update = create_update(replica, known_revision, listed_ids);
     replica.log.wait_until_all_durable().await;
     Some(DifferentEntries { entries, completed_group_count, next: after, update })
+}
+
+/// Returns the pending versions below `state`, in descending order. One of them can be an acknowledged
+/// write, which the partner needs if the payload of `state` is damaged.
+fn list_lower_pending_states(
+    replica: &Replica,
+    key: BlockKey,
+    state: BlockState,
+) -> Vec<BlockState> {
+    if state.is_committed || !guard!("R9.adoption-of-lower-version") {
+        return Vec::new();
+    }
+    let mut states = replica.store.list_accepted_states(key);
+    states.retain(|lower| {
+        Ballot::ZERO < lower.ballot && lower.ballot < state.ballot && !lower.is_committed
+    });
+    states
 }
 
 /// Returns the mask of the buckets in which this node has entries, and another digest than `digests`.

@@ -6,6 +6,7 @@ use qblock_protocol::{GroupEntry, Member, Revision, guard};
 use qblock_store::{Recovery, RecoveryOutcome};
 use tokio::time::timeout;
 
+use super::adoption::{clear_adoption_progress, has_refused_record};
 use super::identity::check_witness;
 use super::leader_position::check_leader_position;
 use super::metadata::MetadataChange;
@@ -96,12 +97,14 @@ pub(super) fn update_confirmation(replica: &Replica) {
     }
     if identity.is_confirmed() && replica.journal.metadata().has_uncertified_votes {
         replica.journal.append_metadata(MetadataChange::SetUncertifiedVotes(false));
+        clear_adoption_progress(replica);
         identity.boot_entries.take();
     }
 }
 
 fn confirm_start(replica: &Replica, member: Member, source: &str) {
     tracing::info!(source, "this start is confirmed");
+    clear_adoption_progress(replica);
     replica.identity.handle_event(IdentityEvent::Confirmed(member));
     replica.log.position_files().update_runtime_file();
     replica.events.report_changed.notify_one();
@@ -109,12 +112,16 @@ fn confirm_start(replica: &Replica, member: Member, source: &str) {
 
 /// The map can be as old as the log. It then lacks only groups that the node has joined since, and
 /// each of their members stores a position that shows it. An empty map lacks the first groups too.
+/// It can also lack the outcome of a change, so the partners under either outcome must reply.
 fn have_all_partners_replied(replica: &Replica, member: Member) -> bool {
     let is_settled = |group: GroupEntry| {
-        let leaving = group.change.filter(|it| it.joining == member).map(|it| it.leaving);
+        let is_voter = group.is_voter(member);
         !group.iter_participants().any(|other| other == member)
-            || (group.members.into_iter())
-                .filter(|&other| other != member && Some(other) != leaving)
+            || (group.iter_participants())
+                .filter(|&other| other != member && (is_voter || group.is_voter(other)))
+                .filter(|other| {
+                    group.members.contains(other) || guard!("R9.confirmation-needs-joining-node")
+                })
                 .all(|other| replica.identity.is_compared(other))
     };
     (replica.cluster.state().group_count() > 0 || !guard!("R9.confirmation-needs-map"))
@@ -132,6 +139,7 @@ fn have_witnesses_replied(replica: &Replica, member: Member) -> bool {
         })
     };
     (identity.has_leader_state.get() || !guard!("R9.confirmation-needs-leader"))
+        && (!has_refused_record(replica) || !guard!("R9.witnesses-await-refused-record"))
         && entry.has_current_witnesses(state.revision())
         && guard!(
             "R9.confirmation-needs-two-witnesses",

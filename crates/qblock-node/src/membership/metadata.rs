@@ -1,12 +1,12 @@
 //! The membership state that a node keeps in its journal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_encoding::is_default;
 use qblock_protocol::message::change::DecisionRegister;
 use qblock_protocol::message::position::StoredPosition;
 use qblock_protocol::message::session::LogPosition;
-use qblock_protocol::{GroupEntry, GroupId, Member, NodeId};
+use qblock_protocol::{AttachEpoch, GroupEntry, GroupId, Member, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 /// A position from an earlier boot than these is compared only by its sequence.
@@ -27,6 +27,18 @@ pub(crate) struct Metadata {
     /// Set before witnesses may confirm a start, until every partner has compared it or a later one.
     #[serde(default, skip_serializing_if = "is_default")]
     pub(crate) has_uncompared_reboot: bool,
+    /// Set from the first start with `has_uncertified_votes` until the confirmation.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub(crate) adoption: Option<AdoptionProgress>,
+}
+
+/// Lets a restart distinguish the fences under which the node may have voted from later ones.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AdoptionProgress {
+    /// The fences that the first unconfirmed start has recovered.
+    pub fences: BTreeMap<VolumeId, AttachEpoch>,
+    /// The partners whose comparison has counted since. The node has voted in no group of another.
+    pub counted_partners: BTreeSet<Member>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +74,8 @@ pub(crate) enum MetadataChange {
     /// An incarnation that has ended can have lost later positions than these.
     ClearPositions,
     SetUncomparedReboot(bool),
+    SetAdoption(Option<AdoptionProgress>),
+    AddCountedPartner(Member),
 }
 
 impl Metadata {
@@ -80,6 +94,12 @@ impl Metadata {
             MetadataChange::ClearPositions => self.positions.clear(),
             MetadataChange::SetUncertifiedVotes(value) => self.has_uncertified_votes = value,
             MetadataChange::SetUncomparedReboot(value) => self.has_uncompared_reboot = value,
+            MetadataChange::SetAdoption(adoption) => self.adoption = adoption,
+            MetadataChange::AddCountedPartner(partner) => {
+                if let Some(adoption) = &mut self.adoption {
+                    adoption.counted_partners.insert(partner);
+                }
+            }
             MetadataChange::SetDecisions(decisions) => self.decisions.extend(decisions),
             MetadataChange::RemoveDecisions(group_ids) => {
                 for group_id in group_ids {

@@ -15,7 +15,7 @@ use qblock_protocol::{Member, NodeId, Revision, guard};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::adoption::adopt_entries;
+use super::adoption::{adopt_entries, record_counted_partner};
 use super::confirmation::update_confirmation;
 use super::identity::check_witness;
 use super::positions::{create_report, is_same_boot, store_forwarded_positions, store_report};
@@ -168,6 +168,7 @@ pub(crate) async fn report_position(replica: &Replica, holder_id: NodeId) -> Opt
         adopt_entries(replica, report.witness).await.ok()?;
     }
     is_member().then(|| {
+        record_counted_partner(replica, holder);
         replica.identity.handle_event(IdentityEvent::Compared(holder, stored));
         update_confirmation(replica);
         holder

@@ -1,11 +1,11 @@
 //! Drops the entries of deleted volumes and of layers that a snapshot deletion or revert released.
 //!
-//! Both walk one volume's index. The work that remains follows from durable state, so it resumes
+//! Both walk one volume's index, or the part that `SweepBases` selects. The work that remains follows from durable state, so it resumes
 //! after a restart.
 
 use std::rc::Rc;
 
-use qblock_protocol::{BlockKey, StripeIndex, VolumeId, guard};
+use qblock_protocol::{BlockKey, VolumeId, guard};
 use qblock_store::{DropEvidence, Scope};
 
 use super::collector::{Collector, CollectorAction, SweepResult};
@@ -31,17 +31,25 @@ pub(crate) async fn run_garbage_collection(replica: Rc<Replica>) {
                 else state.get_volume(volume_id).is_none()
             )
         };
-        let mut collector = Collector::new(replica.store.list_volume_ids(), is_deleted);
+        let (volume_ids, sweep_bases) =
+            (replica.store.list_volume_ids(), &replica.entries.sweep_bases);
+        sweep_bases.borrow_mut().retain_bases(&volume_ids);
+        let (mut collector, mut sweep_scope) = (Collector::new(volume_ids, is_deleted), None);
         while let Some(action) = collector.poll_action(find_unswept_count) {
             match action {
                 CollectorAction::DropCopies(volume_id) => {
                     collector.handle_dropped_batch(drop_deleted_batch(&replica, volume_id).await);
                 }
                 CollectorAction::SweepEntries { volume_id, after } => {
-                    let scope = Scope::Volume(volume_id, StripeIndex::ZERO..StripeIndex::MAX);
-                    collector.handle_swept_batch(sweep_batch(&replica, &scope, after).await);
+                    let scope = sweep_scope.get_or_insert_with(|| {
+                        let state = replica.cluster.state();
+                        let volume = state.get_volume(volume_id).map(|volume| &**volume);
+                        sweep_bases.borrow_mut().start_sweep(volume_id, volume)
+                    });
+                    collector.handle_swept_batch(sweep_batch(&replica, scope, after).await);
                 }
                 CollectorAction::RecordSweep { volume_id, merged_layer_count } => {
+                    sweep_scope = None;
                     replica.journal.append(Change::SweptLayers { volume_id, merged_layer_count });
                 }
                 CollectorAction::Yield => {}
@@ -66,6 +74,7 @@ async fn drop_deleted_batch(replica: &Replica, volume_id: VolumeId) -> usize {
 async fn sweep_batch(replica: &Replica, scope: &Scope, after: Option<BlockKey>) -> SweepResult {
     replica.log.wait_for_space(DROP_BATCH_SIZE, 0).await;
     let entries = replica.store.list_entries(scope, after, DROP_BATCH_SIZE);
+    replica.counters.borrow_mut().scanned_entry_count += entries.len() as u64;
     if entries.iter().try_for_each(|&(key, _)| replica.entries.drop_if_unreachable(key)).is_err() {
         return SweepResult::Continue(after);
     }

@@ -94,10 +94,23 @@ struct Acceptance<'a> {
     arrival_time: Instant,
 }
 
+pub(super) async fn handle_accept(session: &Session, request: Accept) -> PendingResult<WriteReply> {
+    let block_count = request.proposals.iter().filter(is_whole_block).count() as u32;
+    session.space.borrow_mut().begin_accept(block_count);
+    let result = accept_proposals(session, request).await;
+    let sequence = result.as_ref().map(PendingVote::sequence).unwrap_or_default();
+    session.space.borrow_mut().end_accept(block_count, sequence);
+    result
+}
+
+fn is_whole_block(proposal: &&Proposal) -> bool {
+    matches!(proposal.content, Content::Block(_))
+}
+
 /// Waits for log space and slots first, then checks the header and accepts all proposals in one
 /// step. A request that is refused as a whole has therefore changed no record. With credits and
 /// log space, it is suspended only for its whole blocks.
-pub(super) async fn handle_accept(session: &Session, request: Accept) -> PendingResult<WriteReply> {
+async fn accept_proposals(session: &Session, request: Accept) -> PendingResult<WriteReply> {
     let acceptor = &*session.acceptor;
     let Accept { header, admission, mode, credits, mut proposals } = request;
     let arrival_time = Instant::now();
@@ -153,7 +166,6 @@ pub(super) async fn handle_accept(session: &Session, request: Accept) -> Pending
 
     let volume = acceptor.voter.check_header(header)?;
     let kind = acceptance.select_kind(&proposals);
-    let is_whole_block = |proposal: &&Proposal| matches!(proposal.content, Content::Block(_));
     let block_count = proposals.iter().filter(is_whole_block).count();
     let (mut sequence, mut written_bytes) = (LogSequence::default(), 0);
     let mut results = BlockResults::with_capacity(proposals.len());

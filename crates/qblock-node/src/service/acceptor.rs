@@ -88,6 +88,10 @@ impl Acceptor {
         self.admission.count_credits()
     }
 
+    pub fn describe_wait(&self) -> Option<String> {
+        self.admission.retention.describe_wait()
+    }
+
     pub fn list_claiming_keys(&self, grantor: Member) -> Vec<BlockKey> {
         self.admission.list_claiming_keys(grantor)
     }

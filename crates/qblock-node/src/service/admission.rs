@@ -13,8 +13,9 @@ use tokio::time::{Instant, sleep_until};
 
 use super::credits::Credits;
 use super::discard_queue::DiscardQueue;
-use super::expired_slots::{ExpiredSlots, ExpiredSpace};
+use super::expired_slots::ExpiredSpace;
 use super::new_keys::NewKeys;
+use super::retention::SpaceRetention;
 use super::session::SessionSpace;
 use super::space_queue::SpaceQueue;
 use crate::replica::Replica;
@@ -31,8 +32,7 @@ pub(crate) struct WriteAdmission {
     sessions: RefCell<Vec<Weak<RefCell<SessionSpace>>>>,
     new_keys: RefCell<NewKeys<RowClaim>>,
     replacing_keys: RefCell<ReplacingKeys>,
-    expired_slots: RefCell<ExpiredSlots>,
-    expired_row_count: Cell<u32>,
+    pub(super) retention: SpaceRetention,
     pub(super) space_queue: RefCell<SpaceQueue>,
     pub(super) discard_queue: RefCell<DiscardQueue>,
     last_reclaim_time: Cell<Option<Instant>>,
@@ -42,12 +42,11 @@ pub(crate) struct WriteAdmission {
 impl WriteAdmission {
     pub fn new(replica: Rc<Replica>) -> Self {
         Self {
+            retention: SpaceRetention::new(replica.clone()),
             replica,
             sessions: RefCell::default(),
             new_keys: RefCell::default(),
             replacing_keys: RefCell::default(),
-            expired_slots: RefCell::default(),
-            expired_row_count: Cell::default(),
             space_queue: RefCell::default(),
             discard_queue: RefCell::default(),
             last_reclaim_time: Cell::default(),
@@ -139,7 +138,8 @@ impl WriteAdmission {
         }
         self.last_reclaim_time.set(Some(now));
         let timeout = self.replica.config.credit_timeout;
-        self.expire_space(|credits| credits.is_recall_overdue(timeout, now), now);
+        self.expire_space(|space| space.credits.is_recall_overdue(timeout, now), now);
+        self.retention.remove_fenced_retentions();
         self.visit_sessions(|space| space.credits.recall_unspent(now));
         if guard!("stall.credit-recall") {
             self.credits_recalled.notify_waiters();
@@ -190,30 +190,30 @@ impl WriteAdmission {
 
     /// Frees the space of clients that have stopped.
     pub async fn run_expiry(&self) {
-        let Replica { cluster, config, scheduler, .. } = &*self.replica;
+        let Replica { config, scheduler, .. } = &*self.replica;
         loop {
             scheduler.wait_for_interval(config.maintenance_interval).await;
             let (now, idle_timeout) = (Instant::now(), config.credit_timeout * IDLE_TIMEOUT_FACTOR);
             // A client never returns credits whose grant it did not receive.
-            self.expire_space(|credits| credits.is_idle_for(idle_timeout, now), now);
+            let is_revoked = |space: &SessionSpace| {
+                space.credits.is_idle_for(idle_timeout, now) || space.is_release_overdue(now)
+            };
+            self.expire_space(is_revoked, now);
             self.spend_held_rows(config.pending_timeout);
             self.settle_replacing_keys();
-            self.update_expired_slots(|slots| {
-                slots.remove_overdue_retentions(now);
-                slots.remove_fenced_sessions(&cluster.state());
-            });
+            self.retention.remove_fenced_retentions();
+            self.visit_sessions(|space| self.retention.lower_bound(space));
         }
     }
 
     /// A client relies on its credits until their connection ends (R2), so the node revokes them
     /// by closing it.
-    fn expire_space(&self, is_revoked: impl Fn(&Credits) -> bool, now: Instant) {
+    fn expire_space(&self, is_revoked: impl Fn(&SessionSpace) -> bool, now: Instant) {
         let Replica { config, counters, .. } = &*self.replica;
         self.visit_sessions(|space| {
             self.expire_reservations(space, config.stage_timeout, config.credit_timeout, now);
-            if is_revoked(&space.credits) && !space.connection.is_closed() {
+            if is_revoked(space) && !space.connection.is_closed() {
                 tracing::debug!(peer = ?space.connection.peer().name, "revoking idle credits");
-                space.is_revoked = true;
                 space.connection.close();
                 counters.borrow_mut().credit_revocation_count += 1;
             }
@@ -242,36 +242,27 @@ impl WriteAdmission {
             expired.slot_count += u32::from(block.has_slot() && !store.has_slot(*key));
             expired.row_count += u32::from(block.claim.is_some());
         }
-        self.retain_expired_slots(space, expired, now);
+        self.retention.retain_space(space, expired);
     }
 
-    /// Keeps what `space` has lost for its client's admitted writes.
-    pub(super) fn retain_expired_slots(
-        &self,
-        space: &mut SessionSpace,
-        expired: ExpiredSpace,
-        now: Instant,
-    ) {
-        if let Some(release) = space.record_expiry(expired.slot_count.max(expired.row_count)) {
-            self.update_expired_slots(|slots| slots.add_slots(release, expired, now));
+    /// Queues the journal's record of the slots on which the reply to `space` lets its client rely.
+    pub(super) fn record_reservations(&self, space: &RefCell<SessionSpace>) {
+        if self.retention.needs_bounds(&mut space.borrow_mut()) {
+            self.visit_sessions(|space| self.retention.raise_bound(space));
         }
     }
 
     pub(super) fn count_expired_rows(&self) -> u32 {
-        self.expired_row_count.get()
+        self.retention.count_expired_rows()
     }
 
     pub(super) fn release_expired_slots(&self, request: ReleaseExpiredSlots) {
-        self.visit_sessions(|space| space.record_release(request));
-        self.update_expired_slots(|slots| slots.release_slots(request));
-    }
-
-    fn update_expired_slots(&self, update: impl FnOnce(&mut ExpiredSlots)) {
-        let mut expired_slots = self.expired_slots.borrow_mut();
-        update(&mut expired_slots);
-        let ExpiredSpace { slot_count, row_count } = expired_slots.sum_space();
-        self.replica.store.set_expired_slots(slot_count);
-        self.expired_row_count.set(row_count);
+        self.visit_sessions(|space| {
+            if space.record_release(request) {
+                self.retention.set_bound(space, 0);
+            }
+        });
+        self.retention.release_space(request);
     }
 
     /// Returns whether `version` can need no slot here: the node has stored it, has committed

@@ -54,12 +54,15 @@ impl Credits {
         self.unspent.slot_count()
     }
 
+    pub fn count_slots(&self) -> u32 {
+        self.count_unspent() + self.spent.slot_count()
+    }
+
     /// Returns the rows of each partner's grant on which the client may rely.
     pub fn count_rows(&self) -> u32 {
         assert!(self.grant.row_total <= self.grant.granted_total, "R16: grant={:?}", self.grant);
         let uncovered_count = self.grant.granted_total - self.grant.row_total;
-        (self.count_unspent() + self.spent.slot_count())
-            .saturating_sub(uncovered_count.try_into().unwrap_or(u32::MAX))
+        self.count_slots().saturating_sub(uncovered_count.try_into().unwrap_or(u32::MAX))
     }
 
     pub fn recall_unspent(&mut self, now: Instant) {

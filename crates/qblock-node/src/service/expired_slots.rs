@@ -1,63 +1,93 @@
-//! The slots that silent clients had reserved, for as long as they may repeat their writes (R2).
+//! The space that clients had reserved, for as long as they may repeat their writes (R2).
 //!
-//! Such a client may have sent an accept, after which its write cannot be refused as a whole. A
-//! retention ends when its client releases it or is fenced, and at a timeout, because a dead client may
-//! never be fenced. The write of a client that was paused beyond that timeout waits for space.
+//! A client that has sent an accept can no longer refuse that write as a whole. Neither silence, the
+//! end of a connection nor a restart of this node shows that it has sent none. So a retention ends
+//! only when its client releases it, or when the attach epochs of that client have ended.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use qblock_protocol::ClusterState;
 use qblock_protocol::message::block::ReleaseExpiredSlots;
-use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
-use tokio::time::Instant;
+use qblock_protocol::{AttachEpoch, ClusterState, VolumeId};
+use serde::{Deserialize, Serialize};
 
-/// A client that is cut off repeats a write for `QUORUM_TIMEOUT` after its first call has failed.
-const RETENTION_DURATION: Duration = QUORUM_TIMEOUT.saturating_add(CALL_TIMEOUT);
-
-#[derive(Clone, Copy, Default)]
-pub(super) struct ExpiredSpace {
+/// A stored type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ExpiredSpace {
     pub slot_count: u32,
     /// Rows of each partner's grant (R16).
     pub row_count: u32,
 }
 
+/// What the next start of the node retains, by the lowest request that releases it.
+pub(crate) type ReservationLedger = BTreeMap<ReleaseExpiredSlots, ExpiredSpace>;
+
+struct Retention {
+    space: ExpiredSpace,
+    client_name: String,
+    /// The client's attachments at the expiry. No write is repeated under another attach epoch.
+    attachments: Vec<(VolumeId, AttachEpoch)>,
+}
+
 #[derive(Default)]
 pub(super) struct ExpiredSlots {
-    /// The space and the end of each retention, by the lowest request that releases it.
-    retentions: BTreeMap<ReleaseExpiredSlots, (ExpiredSpace, Instant)>,
+    retentions: BTreeMap<ReleaseExpiredSlots, Retention>,
 }
 
 impl ExpiredSlots {
-    pub fn add_slots(&mut self, release: ReleaseExpiredSlots, space: ExpiredSpace, now: Instant) {
-        self.retentions.insert(release, (space, now + RETENTION_DURATION));
-    }
-
-    pub fn remove_overdue_retentions(&mut self, now: Instant) {
-        self.retentions.retain(|_, &mut (_, end_time)| now < end_time);
-    }
-
-    pub fn release_slots(&mut self, request: ReleaseExpiredSlots) {
-        self.retentions.retain(|&release, _| !request.includes_release(release));
-    }
-
-    /// Ends the retentions of the sessions that hold no attachment in `state`. No write is repeated
-    /// under another attach epoch.
-    pub fn remove_fenced_sessions(&mut self, state: &ClusterState) {
-        if self.retentions.is_empty() {
-            return;
+    pub fn add_slots(
+        &mut self,
+        release: ReleaseExpiredSlots,
+        space: ExpiredSpace,
+        state: &ClusterState,
+    ) {
+        let mut retention =
+            Retention { space, client_name: String::new(), attachments: Vec::new() };
+        for volume in state.iter_volumes() {
+            if let Some(holder) = &volume.holder
+                && holder.session_id == release.owner.session_id
+            {
+                retention.client_name.clone_from(&holder.name);
+                retention.attachments.push((volume.volume_id, volume.attach_epoch));
+            }
         }
-        let holders = state.iter_volumes().filter_map(|volume| volume.holder.as_ref());
-        let mut fenced_ids =
-            BTreeSet::from_iter(self.retentions.keys().map(|release| release.owner.session_id));
-        holders.for_each(|holder| _ = fenced_ids.remove(&holder.session_id));
-        self.retentions.retain(|release, _| !fenced_ids.contains(&release.owner.session_id));
+        self.retentions.insert(release, retention);
+    }
+
+    /// Returns the keys of the retentions that `request` has ended.
+    pub fn release_slots(&mut self, request: ReleaseExpiredSlots) -> Vec<ReleaseExpiredSlots> {
+        let ended = self.retentions.extract_if(.., |&release, _| request.includes_release(release));
+        ended.map(|(release, _)| release).collect()
+    }
+
+    /// Ends the retentions whose attach epochs have all ended in `state`, and returns their keys.
+    pub fn remove_fenced_retentions(&mut self, state: &ClusterState) -> Vec<ReleaseExpiredSlots> {
+        let is_current = |&(volume_id, attach_epoch): &_| {
+            (state.get_volume(volume_id)).is_some_and(|volume| {
+                volume.holder.is_some() && volume.attach_epoch == attach_epoch
+            })
+        };
+        let ended = self.retentions.extract_if(.., |_, retention| {
+            retention.attachments.retain(is_current);
+            retention.attachments.is_empty()
+        });
+        ended.map(|(release, _)| release).collect()
     }
 
     pub fn sum_space(&self) -> ExpiredSpace {
+        let spaces = || self.retentions.values().map(|retention| retention.space);
         ExpiredSpace {
-            slot_count: self.retentions.values().map(|(space, _)| space.slot_count).sum(),
-            row_count: self.retentions.values().map(|(space, _)| space.row_count).sum(),
+            slot_count: spaces().map(|space| space.slot_count).sum(),
+            row_count: spaces().map(|space| space.row_count).sum(),
         }
+    }
+
+    /// Lists the clients for which slots are kept, each with one of its volumes.
+    pub fn list_clients(&self) -> BTreeSet<(&str, VolumeId)> {
+        (self.retentions.values())
+            .filter(|retention| retention.space.slot_count > 0)
+            .filter_map(|retention| {
+                Some((&*retention.client_name, retention.attachments.first()?.0))
+            })
+            .collect()
     }
 }

@@ -200,11 +200,19 @@ async fn list_stripes(
     }
     let group_ids: FxHashSet<GroupId> =
         request.groups.iter().map(|&(group_id, _)| group_id).collect();
-    let scope = Scope::Volume(request.volume_id, request.stripe_indexes.clone());
+    let (volume_id, stripe_indexes) = (request.volume_id, request.stripe_indexes.clone());
+    let scope = match request.get_base_snapshot_layer() {
+        Some(base_layer_id) => {
+            let layer_ranges = volume.list_differing_layers([base_layer_id, request.top_layer_id]);
+            Scope::LayerStripes(volume_id, layer_ranges, stripe_indexes)
+        }
+        None => Scope::Volume(volume_id, stripe_indexes),
+    };
     let mut after: Option<BlockKey> = None;
     let mut entry_count = 0;
     loop {
         let entries = replica.store.list_entries(&scope, after, LISTING_PAGE_SIZE);
+        replica.counters.borrow_mut().scanned_entry_count += entries.len() as u64;
         for &(key, state) in &entries {
             let stripe_index = key.block_index.to_stripe_index();
             let previous_index = after.replace(key).map(|key| key.block_index.to_stripe_index());

@@ -251,6 +251,8 @@ pub(super) async fn handle_release_expired_slots(
     request: ReleaseExpiredSlots,
 ) {
     session.acceptor.admission.release_expired_slots(request);
+    // The client does not repeat a request that has a reply.
+    session.acceptor.log.wait_until_metadata_durable().await;
 }
 
 pub(super) async fn handle_update_credits(
@@ -259,7 +261,11 @@ pub(super) async fn handle_update_credits(
 ) -> CreditGrant {
     let now = Instant::now();
     session.space.borrow_mut().update_credits(request, now);
-    session.refill_credits(false, now)
+    let grant = session.refill_credits(false, now);
+    if session.space.borrow().recorded_slot_count > 0 {
+        session.acceptor.log.wait_until_metadata_durable().await;
+    }
+    grant
 }
 
 pub(super) async fn handle_poll_credit_recall(session: Rc<Session>, _: PollCreditRecall) -> bool {
@@ -318,6 +324,7 @@ impl Session {
         Ok((volume, slots))
     }
 
+    /// The reply with the grant must wait until the journal is durable.
     pub(super) fn refill_credits(&self, has_demand: bool, now: Instant) -> CreditGrant {
         let acceptor = &self.acceptor;
         let count_rows = || {
@@ -329,11 +336,13 @@ impl Session {
                 .unwrap_or(0)
                 .saturating_sub(acceptor.admission.count_expired_rows())
         };
-        acceptor.admission.refill_credits(
+        let grant = acceptor.admission.refill_credits(
             &mut self.space.borrow_mut().credits,
             has_demand,
             count_rows,
             now,
-        )
+        );
+        acceptor.admission.record_reservations(&self.space);
+        grant
     }
 }

@@ -45,6 +45,10 @@ impl<T> PendingVote<T> {
     pub fn from_query(sequence: LogSequence, value: T, arrival_time: Option<Instant>) -> Self {
         Self { sequence, value, arrival_time, scope: None }
     }
+
+    pub fn sequence(&self) -> LogSequence {
+        self.sequence
+    }
 }
 
 /// Sorted by sequence, and then by the time of insertion.

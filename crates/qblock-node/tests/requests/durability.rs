@@ -1,9 +1,12 @@
 //! Whatever a node has reported survives a power loss at the instant of the reply (R1, R3).
 
+use std::time::Duration;
+
 use qblock_protocol::message::block::{Admission, BlockQuery, Read, VoteHeader};
 use qblock_protocol::message::repair::{GroupHeader, ListEntries, Selection};
 use qblock_protocol::{BlockKey, BlockState, PageMask, Revision, Role};
 use tokio::task::yield_now;
+use tokio::time::sleep;
 
 use crate::harness::{TestCluster, create_key, run_test};
 
@@ -22,12 +25,17 @@ async fn start_accept(cluster: &TestCluster) -> BlockKey {
     let proposal = cluster.create_proposal(0, 1);
     let key = proposal.key;
     cluster.send_stage(0, &proposal).await.unwrap();
+    // The accept would wait for the node's earlier I/O.
+    sleep(Duration::from_secs(1)).await;
     let accept = cluster.create_accept(Admission::Reserved, vec![proposal]);
     cluster.connection(0).notify(&accept).unwrap();
-    while cluster.node(0).store().get_state(key).is_none() {
+    for _ in 0..10_000 {
+        if cluster.node(0).store().get_state(key).is_some() {
+            return key;
+        }
         yield_now().await;
     }
-    key
+    panic!("the accept waits for I/O: key={key:?}")
 }
 
 async fn recover_state(cluster: &TestCluster, key: BlockKey) -> Option<BlockState> {

@@ -137,16 +137,20 @@ fn lowers_limits_so_that_new_blocks_reach_write_limit() {
 
 #[test]
 fn keeps_suspension_after_power_loss() {
-    run_test(SLOT_COUNT, async |cluster| {
-        settle_limits(cluster).await;
-        let grantor = cluster.node(1).get_member().unwrap();
+    // A power loss keeps an unsynced write by chance, which depends on the disk's earlier operations.
+    for block_count in 0..16 {
+        run_test(SLOT_COUNT, async |cluster| {
+            cluster.write_blocks(&ALL_NODES, 0..block_count, 1).await;
+            settle_limits(cluster).await;
+            let grantor = cluster.node(1).get_member().unwrap();
 
-        cluster.suspend_limit(0, 1).await;
+            cluster.suspend_limit(0, 1).await;
 
-        let node = cluster.recover_node(0).await;
-        let group = *node.cluster().state().get_group(GroupId::ZERO).unwrap();
-        assert_eq!(node.get_pending_limit(grantor, &group), 0);
-    });
+            let node = cluster.recover_node(0).await;
+            let group = *node.cluster().state().get_group(GroupId::ZERO).unwrap();
+            assert_eq!(node.get_pending_limit(grantor, &group), 0, "block_count={block_count}");
+        });
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use qblock_protocol::message::inspect::LocateBlock;
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{
     AttachEpoch, BlockIndex, DeletedVolumes, LayerId, PageMask, Revised, Revision, Role,
-    StateUpdate, Version,
+    StateUpdate, Version, VolumeEntry,
 };
 use tokio::time::sleep;
 
@@ -79,14 +79,18 @@ fn refuses_vote_on_dropped_layer_while_hiding_layer_has_pending_write() {
 fn keeps_lower_layer_until_hiding_record_is_committed() {
     run_test(32, async |cluster| {
         cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
-        cluster.change_volume(&ALL_NODES, |volume| volume.head_layer_id = LayerId::new(1)).await;
+        let create_snapshot = |volume: &mut VolumeEntry| {
+            volume.snapshots.push(Default::default());
+            volume.head_layer_id = LayerId::new(1);
+        };
+        cluster.change_volume(&ALL_NODES, create_snapshot).await;
         [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
         cluster
             .send_accept(0, Admission::Unreserved, &cluster.create_proposal(0, 2))
             .await
             .unwrap();
 
-        cluster.change_volume(&[0], |volume| volume.head_layer_id = LayerId::new(2)).await;
+        cluster.change_volume(&[0], |volume| volume.snapshots.clear()).await;
 
         sleep(Duration::from_secs(30)).await;
         assert!(is_readable(cluster, 0).await);

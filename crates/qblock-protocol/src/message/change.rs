@@ -23,6 +23,7 @@ define_methods! {
     258: ReadUnverifiedCopy => Option<Pages>, [Node], describe_unverified_read;
     259: ListRecentEntries => RecentEntries, [Node];
     260: ListDifferentEntries => Option<DifferentEntries>, [Node];
+    261: VoteOnAborts => Option<ChangeVotes>, [Node];
 }
 
 /// Sent by a rebooted node before it votes. Lists the receiver's entries in the digest buckets that
@@ -39,7 +40,8 @@ pub struct ListDifferentEntries {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DifferentEntries {
-    /// Durable entries, each with the epoch of its group on the receiver.
+    /// Durable entries, each with the epoch of its group on the receiver. A pending one is followed by
+    /// the lower pending versions of its key.
     pub entries: Vec<(Entry, GroupEpoch)>,
     /// Number of the request's leading groups whose listing is complete.
     pub completed_group_count: u32,
@@ -213,6 +215,14 @@ pub struct VoteOnChanges {
     pub update: StateUpdate,
     pub ballot: DecisionBallot,
     pub proposals: Vec<(ChangeId, Option<ChangeOutcome>)>,
+}
+
+/// Repeats a refused `request`. A rebooted member that awaits a comparison also votes on `excluded_ids`,
+/// the changes whose activation the sender has not promised and never will (R20).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VoteOnAborts {
+    pub request: VoteOnChanges,
+    pub excluded_ids: Vec<ChangeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

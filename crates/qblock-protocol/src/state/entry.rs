@@ -1,9 +1,11 @@
 //! Identifiers and versions of the entries on which a vote can depend.
 
+use serde::{Deserialize, Serialize};
+
 use super::{ClusterState, GroupEntry, StateUpdate, VolumeEntry};
 use crate::{AttachEpoch, GroupEpoch, GroupId, NodeId, Revision, VolumeId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum EntryId {
     Node(NodeId),
     Group(GroupId),

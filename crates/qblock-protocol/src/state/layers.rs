@@ -55,6 +55,22 @@ impl VolumeEntry {
         range.is_some_and(|range| layer_id <= *range.end())
     }
 
+    /// Lists the layers that a read from exactly one of `top_layer_ids` passes. Layer 0 is never among them.
+    pub fn list_differing_layers(
+        &self,
+        top_layer_ids: [LayerId; 2],
+    ) -> Vec<RangeInclusive<LayerId>> {
+        let [first, second] = top_layer_ids.map(|it| Vec::from_iter(self.iter_chain(it)));
+        let find_overlap_end = |range: &RangeInclusive<LayerId>| {
+            let other = second.get(second.partition_point(|it| it.start() > range.end()))?;
+            (other.end() >= range.start()).then(|| *range.end().min(other.end()))
+        };
+        // Both chains end at layer 0, and are equal from their highest common layer down.
+        let common_id = first.iter().find_map(find_overlap_end).unwrap_or_default();
+        let ranges = first.iter().chain(&second).filter(|range| *range.end() > common_id);
+        ranges.map(|range| common_id.next().max(*range.start())..=*range.end()).collect()
+    }
+
     /// Returns whether a commit in the head layer frees every payload that the head reads in `layer_id`.
     /// That layer can be sealed, if its snapshots have been deleted. Otherwise the result depends on
     /// the block's records in [`Self::iter_nearest_snapshots`].

@@ -10,6 +10,7 @@ mod claims;
 mod deleted;
 mod deletion;
 mod delta;
+mod difference;
 mod entry;
 mod failure_domain;
 mod gateways;

@@ -27,8 +27,13 @@ impl SignedUpdate {
 
     /// Does not verify the signature. A malformed message gives an empty update.
     pub fn decode(&self) -> StateUpdate {
-        let bytes = self.message.strip_prefix(PREFIX);
-        bytes.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default()
+        let bytes = self.get_encoded_update();
+        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default()
+    }
+
+    /// Returns the postcard encoding of the update, or `None` for a malformed message.
+    pub fn get_encoded_update(&self) -> Option<Bytes> {
+        self.message.strip_prefix(PREFIX).map(|bytes| self.message.slice_ref(bytes))
     }
 
     pub fn count_bytes(&self) -> usize {

@@ -5,8 +5,8 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::Instant;
@@ -19,8 +19,8 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_SCORE: u32 = 32;
 /// More than one other request in this many ends the polling.
 const MISS_PENALTY: u32 = 4;
-/// A polling thread that gets less than this share of a core competes with another busy thread.
-/// The threads that it wakes itself can take a fifth.
+/// A polling thread that gets less than this share of a core shares it with another busy thread.
+/// It pauses only if no CPU is idle, because the kernel also places the threads of one request together.
 const MIN_CPU_SHARE: f64 = 0.6;
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const CONTENTION_PAUSE: Duration = Duration::from_secs(1);
@@ -31,29 +31,38 @@ thread_local! {
 }
 
 /// The default polls for a client that waits for each reply, and asks the servers to do the same.
-#[derive(Default)]
 pub struct Poller(Rc<PollState>);
 
-#[derive(Default)]
 struct PollState {
     reason: PollReason,
+    has_idle_cpu: fn() -> bool,
     /// `None` while the thread does not poll.
     deadline: Cell<Option<Instant>>,
     pause_end_time: Cell<Option<Instant>>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PollReason {
-    #[default]
     Client,
     Hint,
     /// The operator has asked for it, so it does not pause for other threads.
     Configuration,
 }
 
+impl Default for Poller {
+    fn default() -> Self {
+        Self::new(PollReason::Client)
+    }
+}
+
 impl Poller {
     pub(super) fn new(reason: PollReason) -> Self {
-        Self(Rc::new(PollState { reason, ..PollState::default() }))
+        Self::with_idle_check(reason, has_idle_cpu)
+    }
+
+    fn with_idle_check(reason: PollReason, has_idle_cpu: fn() -> bool) -> Self {
+        let (deadline, pause_end_time) = Default::default();
+        Self(Rc::new(PollState { reason, has_idle_cpu, deadline, pause_end_time }))
     }
 
     /// Keeps the thread awake for `poll_duration` from now, and no longer.
@@ -91,7 +100,9 @@ impl PollState {
             if now >= sample_time + CPU_SAMPLE_INTERVAL && self.reason != PollReason::Configuration
             {
                 let cpu_time = read_thread_cpu_time();
-                if cpu_time - sample_cpu_time < (now - sample_time).mul_f64(MIN_CPU_SHARE) {
+                if cpu_time - sample_cpu_time < (now - sample_time).mul_f64(MIN_CPU_SHARE)
+                    && !(self.has_idle_cpu)()
+                {
                     self.pause_end_time.set(Some(now + CONTENTION_PAUSE));
                     break;
                 }
@@ -101,6 +112,17 @@ impl PollState {
         self.deadline.set(None);
         self.set_polling(false);
     }
+}
+
+/// Returns whether the machine has fewer runnable threads than this process has CPUs.
+fn has_idle_cpu() -> bool {
+    let cpu_count = thread::available_parallelism().map_or(1, usize::from);
+    (fs::read_to_string("/proc/loadavg").ok().and_then(|text| parse_runnable_count(&text)))
+        .is_some_and(|runnable_count| runnable_count < cpu_count)
+}
+
+fn parse_runnable_count(load_average: &str) -> Option<usize> {
+    load_average.split(' ').nth(3)?.split_once('/')?.0.parse().ok()
 }
 
 /// Returns whether the calling thread has polled since the previous call.
@@ -143,7 +165,7 @@ mod tests {
     use tokio::time::advance;
 
     use super::{CONTENTION_PAUSE, Duration, HintPredictor, Instant, Poller, Rc};
-    use super::{is_polling_for_client, yield_now};
+    use super::{PollReason, fs, is_polling_for_client, parse_runnable_count, yield_now};
 
     const STEP: Duration = Duration::from_millis(1);
 
@@ -169,7 +191,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn pauses_polling_and_hints_after_thread_has_lacked_its_core() {
         let scenario = async {
-            let poller = Poller::default();
+            let poller = Poller::with_idle_check(PollReason::Client, || false);
             poller.set_poll_duration(10 * CONTENTION_PAUSE);
             assert_eq!(
                 (count_tasks_after(&poller, STEP).await, is_polling_for_client()),
@@ -186,6 +208,26 @@ mod tests {
             }
         };
         LocalSet::new().run_until(scenario).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keeps_polling_on_shared_core_while_another_cpu_is_idle() {
+        let scenario = async {
+            let poller = Poller::with_idle_check(PollReason::Client, || true);
+            poller.set_poll_duration(10 * CONTENTION_PAUSE);
+            for delay in [STEP, CONTENTION_PAUSE, CONTENTION_PAUSE] {
+                assert_eq!(count_tasks_after(&poller, delay).await, 1);
+            }
+        };
+        LocalSet::new().run_until(scenario).await;
+    }
+
+    #[test]
+    fn reads_runnable_count_from_load_average() {
+        let counts = ["0.20 0.18 0.12 17/80 11206\n", "0.20 0.18", ""].map(parse_runnable_count);
+
+        assert_eq!(counts, [Some(17), None, None]);
+        assert!(parse_runnable_count(&fs::read_to_string("/proc/loadavg").unwrap()).is_some());
     }
 
     #[test]

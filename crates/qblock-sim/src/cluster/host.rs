@@ -307,8 +307,7 @@ impl Cluster {
                 .collect(),
             rack: Some(host.rack.clone()),
             max_window_bytes: self.options.max_window_bytes,
-            // Clusters of three nodes run without forwarding, and all others with it.
-            min_forwarding_node_count: 4,
+            min_forwarding_node_count: self.options.min_forwarding_node_count,
             ..ClusterConfig::default()
         }
     }

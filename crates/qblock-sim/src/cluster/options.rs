@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use qblock_client::ClientConfig;
 use qblock_node::NodeConfig;
+use qblock_quorum::ClusterConfig;
 use rand::rngs::SmallRng;
 
 use super::PageFormat;
@@ -29,6 +30,8 @@ pub struct ClusterOptions {
     pub request_timeout: Duration,
     /// Caps the cost in flight on each connection, so that few requests form a queue.
     pub max_window_bytes: usize,
+    /// Number of nodes from which writers forward positions. The default lets small clusters do that.
+    pub min_forwarding_node_count: usize,
     /// Time between two checks of all copies, which dominate a run with much data.
     pub check_interval: Duration,
     pub client_config: ClientConfig,
@@ -52,6 +55,7 @@ impl Default for ClusterOptions {
             silence_timeout: Duration::from_secs(3),
             request_timeout: Duration::from_secs(60),
             max_window_bytes: usize::MAX,
+            min_forwarding_node_count: 4,
             check_interval: Duration::from_millis(100),
             client_config: ClientConfig::default(),
             page_format: PageFormat::Plain,
@@ -61,6 +65,14 @@ impl Default for ClusterOptions {
 }
 
 impl ClusterOptions {
+    /// Uses the product's threshold, below which the members report their positions to each other.
+    pub fn with_product_forwarding(self) -> Self {
+        Self {
+            min_forwarding_node_count: ClusterConfig::default().min_forwarding_node_count,
+            ..self
+        }
+    }
+
     pub(super) fn list_controller_addresses(&self) -> Vec<String> {
         (0..self.controller_count)
             .map(|index| format_address(&format!("controller-{index}")))

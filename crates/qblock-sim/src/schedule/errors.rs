@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use qblock_client::admin::AdminError;
 use qblock_client::{ErrorKind, VolumeError};
-use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{AccessRefusal, ClusterState, QUORUM_SIZE, VolumeEntry, VolumeId};
+use qblock_protocol::message::control::{ControlError, MAX_CONTROL_WAIT};
+use qblock_protocol::{
+    AccessRefusal, ClaimState, ClusterState, QUORUM_SIZE, VolumeEntry, VolumeId,
+};
 use tokio::time::Instant;
 
 use super::{AMPLE_SLOT_COUNT, Schedule};
@@ -37,6 +39,10 @@ struct RefusalCauses {
     holder_names: BTreeMap<VolumeId, BTreeSet<String>>,
     /// Each volume with a gateway that was locked out of it.
     locks: BTreeSet<(VolumeId, String)>,
+    /// Each name with a gateway whose claim on an earlier volume of that name was locked.
+    inherited_locks: BTreeSet<(String, String)>,
+    /// Each volume with a gateway whose attach epoch has ended uncleanly.
+    fences: BTreeSet<(VolumeId, String)>,
     /// The latest entry of each volume, deleted or not.
     volumes: BTreeMap<VolumeId, Arc<VolumeEntry>>,
     /// The volumes that were reverted or detached by force.
@@ -55,8 +61,16 @@ impl RefusalCauses {
             self.holder_names.entry(volume_id).or_default().extend(holder_name);
             let claims = volume.claims.iter().filter(|claim| !claim.state.is_active());
             self.locks.extend(claims.map(|claim| (volume_id, claim.owner.name.clone())));
-            // Only a command changes the writer revision and leaves no holder.
+            let inherited_locks = (volume.claims.iter())
+                .filter(|it| it.state == ClaimState::Locked && it.target.volume_id != volume_id);
+            self.inherited_locks
+                .extend(inherited_locks.map(|it| (volume.name.clone(), it.owner.name.clone())));
             let previous = self.volumes.insert(volume_id, volume.clone());
+            let fenced =
+                previous.as_ref().filter(|it| volume.unclean_epoch == Some(it.attach_epoch));
+            let fenced_holder = fenced.and_then(|it| it.holder.as_ref());
+            self.fences.extend(fenced_holder.map(|holder| (volume_id, holder.name.clone())));
+            // Only a command changes the writer revision and leaves no holder.
             if volume.holder.is_none()
                 && previous
                     .is_some_and(|previous| previous.writer_revision != volume.writer_revision)
@@ -185,23 +199,38 @@ impl ErrorChecker {
                 may_use_other_volume
                     || current.is_some_and(|entry| entry.attach_epoch > *attach_epoch)
             }
+            // Such a write has waited through a fence, after which another gateway has written (W3).
+            (VolumeError::StaleRequest { .. }, _) => {
+                *is_write
+                    && volume.is_multi_attach
+                    && causes.fences.contains(&(volume.volume_id, gateway.clone()))
+                    && causes.has_write_conflict(volume.volume_id, gateway)
+            }
             // An open without a leader needs a majority of one group (W5), and does not wait for it.
             (VolumeError::ClusterUnreachable(_), _) => state.iter_groups().all(|(_, group)| {
                 let nodes = group.members.iter().filter_map(|it| state.get_node(it.node_id));
                 nodes.filter(|node| is_reachable(&node.name)).count() < QUORUM_SIZE
             }),
             (VolumeError::NameUnconfirmed { .. }, _) => {
-                !self.cluster.list_controller_names().iter().all(|name| is_reachable(name))
+                // After a lost poll the leader counts as silent, and a poll's timeout is longer.
+                let poll_time = request.start_time - MAX_CONTROL_WAIT;
+                !(self.cluster.list_controller_names().iter())
+                    .all(|name| self.cluster.is_reachable_since(name, gateway, poll_time))
                     && (is_deleted
                         || !request.informed_node_names.iter().any(|name| is_reachable(name)))
             }
             // A restarted gateway cannot tell a guest of the deleted volume from one of the new one.
+            // A lock keeps a running gateway's claim on the deleted volume until an unlock (W3, W4).
             (
                 VolumeError::Refused(ControlError::AccessRefused(AccessRefusal::NameReused {
                     ..
                 })),
                 _,
-            ) if causes.is_name_reused(volume) && self.cluster.was_stopped(gateway) => true,
+            ) if causes.is_name_reused(volume) && self.cluster.was_stopped(gateway)
+                || causes.inherited_locks.contains(&(volume.name.clone(), gateway.clone())) =>
+            {
+                true
+            }
             (_, ErrorKind::InvalidArgument) => false,
             (_, ErrorKind::NotFound) => is_deleted || may_use_other_volume,
             (_, ErrorKind::NotPermitted) => {
@@ -228,12 +257,16 @@ fn has_export(state: &ClusterState, volume_id: VolumeId, export: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use qblock_protocol::message::control::VolumeCommand;
+    use std::time::Duration;
+
+    use qblock_protocol::message::control::{PollSession, VolumeCommand};
+    use tokio::time::sleep;
 
     use super::{
         AccessRefusal, Cluster, ControlError, ErrorChecker, RequestError, Schedule, VolumeError,
     };
-    use crate::ClusterOptions;
+    use crate::schedule::FIRST_STRICT_SEED;
+    use crate::{ClusterOptions, RuleAction};
 
     /// Found by seed 2150001841: the read starts before the deletion, and opens its name after the reuse.
     #[test]
@@ -266,6 +299,107 @@ mod tests {
             );
             checker.check_error(&restarted, &error);
             assert!(!checker.is_error_allowed(&running, &expected));
+        });
+    }
+
+    /// Found by seed 1511007018: the new volume is reverted before the gateway learns of the deletion.
+    #[test]
+    fn allows_refusal_of_reused_name_on_running_gateway_only_after_lock() {
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let checker = ErrorChecker::new(cluster.clone(), Schedule::generate(0, &[]));
+            cluster.create_volume("disk", false).await.unwrap();
+            cluster.read("gateway-0", "disk", 0..1).await.unwrap();
+            let volume = cluster.borrow_state().find_volume("disk").unwrap().clone();
+            let request =
+                checker.describe_request("gateway-0".into(), "disk".into(), volume, false);
+            let refusal = ControlError::AccessRefused(AccessRefusal::NameReused {
+                name: "disk".into(),
+                gateway_name: "gateway-0".into(),
+            });
+            let expected = VolumeError::Refused(refusal.clone());
+
+            cluster.pause_process("gateway-0");
+            let deletion = VolumeCommand::Delete { is_forced: true };
+            cluster.administer_volume("disk", deletion).await.unwrap();
+            cluster.create_volume("disk", false).await.unwrap();
+            let creation = VolumeCommand::CreateSnapshot { snapshot_name: "first".into() };
+            cluster.administer_volume("disk", creation).await.unwrap();
+            assert!(!checker.is_error_allowed(&request, &expected));
+
+            let revert = VolumeCommand::Revert { snapshot_name: "first".into(), is_forced: true };
+            cluster.administer_volume("disk", revert).await.unwrap();
+            cluster.restore_process("gateway-0");
+            cluster.close_volume("gateway-0", "disk").await.unwrap();
+            let error = cluster.read("gateway-0", "disk", 0..1).await.unwrap_err();
+
+            assert!(
+                matches!(&error, RequestError::Volume(VolumeError::Refused(it)) if *it == refusal),
+                "error={error:?}"
+            );
+            checker.check_error(&request, &error);
+        });
+    }
+
+    /// Found by seed 511013192.
+    #[test]
+    fn allows_unconfirmed_name_only_until_timeout_of_lost_poll() {
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let mut schedule = Schedule::generate(0, &[]);
+            schedule.is_always_available = false;
+            let checker = ErrorChecker::new(cluster.clone(), schedule);
+            cluster.create_volume("disk", false).await.unwrap();
+            cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+            let volume = cluster.borrow_state().find_volume("disk").unwrap().clone();
+            let describe_request = || {
+                let (export, volume) = ("disk@deleted".into(), volume.clone());
+                checker.describe_request("gateway-0".into(), export, volume, false)
+            };
+            let network = cluster.network();
+            let rule_id =
+                network.add_rule(RuleAction::Drop, |message| message.is_request::<PollSession>());
+            network.wait_for_message(|message| message.is_request::<PollSession>()).await;
+            network.remove_rule(rule_id);
+
+            sleep(Duration::from_millis(5200)).await;
+            let request = describe_request();
+            let error = cluster.read("gateway-0", "disk@deleted", 0..1).await.unwrap_err();
+
+            let RequestError::Volume(error @ VolumeError::NameUnconfirmed { .. }) = error else {
+                panic!("error={error:?}");
+            };
+            assert!(checker.is_error_allowed(&request, &error));
+            sleep(Duration::from_secs(1)).await;
+            assert!(!checker.is_error_allowed(&describe_request(), &error));
+        });
+    }
+
+    /// Found by seed 1511004618: the fence falls between two parts of a large discard.
+    #[test]
+    fn allows_stale_request_only_on_fenced_gateway_of_multi_attach_volume() {
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let mut schedule = Schedule::generate(FIRST_STRICT_SEED, &[]);
+            schedule.is_always_available = false;
+            let checker = ErrorChecker::new(cluster.clone(), schedule);
+            cluster.create_volume("disk", true).await.unwrap();
+            let volume = cluster.borrow_state().find_volume("disk").unwrap().clone();
+            let cause = VolumeError::StaleRequest { holder_name: None };
+            let error = VolumeError::Indeterminate(cause.into());
+            let is_allowed = |gateway: &str, is_write| {
+                let (export, volume) = ("disk".into(), volume.clone());
+                let request = checker.describe_request(gateway.into(), export, volume, is_write);
+                checker.is_error_allowed(&request, &error)
+            };
+
+            cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+            cluster.write("gateway-1", "disk", 0..1).await.unwrap();
+            assert!(!is_allowed("gateway-0", true), "after a clean hand-over");
+
+            cluster.pause_process("gateway-1");
+            cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+            cluster.restore_process("gateway-1");
+            assert!(is_allowed("gateway-1", true));
+            assert!(!is_allowed("gateway-1", false));
+            assert!(!is_allowed("gateway-0", true));
         });
     }
 }

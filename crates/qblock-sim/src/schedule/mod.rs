@@ -95,6 +95,7 @@ impl Schedule {
             page_format: if is_extended { PageFormat::TrailingCrc } else { PageFormat::Plain },
             ..ClusterOptions::default()
         };
+        let options = if seed % 2 == 1 { options.with_product_forwarding() } else { options };
         // A few kinds at a time reach deeper states than a mix of all of them.
         let kinds = FaultKind::value_variants()
             .iter()

@@ -33,6 +33,7 @@ mod changes;
 mod incomplete;
 mod leader;
 mod silent_voter;
+mod slow_host;
 mod unchanged_blocks;
 
 /// Shorter than any timeout after which a client continues without a reply.

@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::losses::assert_doubtful;
 use crate::support::{
-    BLOCK, TIMEOUT, assert_content, assert_zeros, create_clone, create_config, create_options,
-    create_snapshot, generate_data, open_as, run_on_three_nodes, run_scenario, write_data,
+    BLOCK, STRIPE, TIMEOUT, assert_content, assert_zeros, create_clone, create_config,
+    create_options, create_snapshot, generate_data, get_head_key, open_as, run_on_three_nodes,
+    run_scenario, write_data,
 };
 
 const FORCED: RebuildOptions = RebuildOptions { is_forced: true, is_survivor_only: false };
@@ -202,6 +203,33 @@ fn fails_write_that_waits_for_lost_group_and_serves_next_one() {
         assert_doubtful(&volume, 0).await;
         let data = write_data(&volume, 0, BLOCK, 3).await;
         assert_content(&volume, 0, &data).await;
+    });
+}
+
+/// An open bug; see `journal/bugs/errors-in-final-record.md`.
+#[test]
+#[should_panic(expected = "Indeterminate(Fenced")]
+fn completes_write_in_flight_to_intact_group_during_rebuild() {
+    run_scenario(create_options(&[400; 5]), create_config("first"), async |cluster, _, volume| {
+        let list_members = |offset| {
+            cluster
+                .list_member_names(cluster.compute_group_id(get_head_key(cluster, &volume, offset)))
+        };
+        let [first_name, second_name, _] = list_members(0);
+        let offset =
+            (0..).step_by(STRIPE as usize).find(|&it| !list_members(it).contains(&first_name));
+        write_data(&volume, 0, BLOCK, 1).await;
+        erase_nodes(cluster, &[&first_name, &second_name]).await;
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_from("first") && message.is_request::<Accept>()
+        });
+        let rebuild = async {
+            sleep(Duration::from_secs(1)).await;
+            rebuild_groups(cluster, RebuildOptions::default()).await.unwrap();
+            cluster.network().remove_rule(rule_id);
+        };
+
+        tokio::join!(biased; write_data(&volume, offset.unwrap(), BLOCK, 2), rebuild);
     });
 }
 

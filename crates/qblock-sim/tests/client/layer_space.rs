@@ -9,7 +9,7 @@ use futures::future::{join, join_all, select};
 use qblock_client::{Client, ErrorKind, Volume};
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::control::{Heartbeat, NodeCommand, RenewAttachment};
-use qblock_protocol::message::repair::CompareDigests;
+use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
 use qblock_protocol::message::rows::{CountFreeRows, GrantRows, RequestRows};
 use qblock_sim::{Cluster, ClusterOptions, Message, NetworkConditions, RuleAction};
 use qblock_store::SpaceClass;
@@ -30,7 +30,7 @@ async fn seal_head_layer(cluster: &Cluster) {
     delete_snapshot(cluster, &snapshot_name).await;
 }
 
-async fn set_slot_counts(cluster: &Cluster, slot_count: u32) {
+pub async fn set_slot_counts(cluster: &Cluster, slot_count: u32) {
     let quota_bytes = cluster.compute_quota_bytes(slot_count);
     for name in ["node-0", "node-1", "node-2"] {
         cluster.administer_node(name, NodeCommand::SetQuota { quota_bytes }).await.unwrap();
@@ -75,22 +75,47 @@ fn overwrites_and_discards_blocks_of_deleted_snapshot_above_lowered_quota() {
     }
 }
 
-#[test]
-fn keeps_granted_rows_on_member_that_has_not_learned_of_snapshot_deletion() {
+/// Discards the blocks of a deleted snapshot while the messages of `node-1` that `is_lost` selects are lost.
+fn discard_before_member_learns_of_deletion(is_lost: fn(&Message) -> bool) {
     run_scenario(create_options(&[200; 3]), create_config("first"), async |cluster, _, volume| {
         let end = fill_volume(cluster, &volume).await;
         set_slot_counts(cluster, 40).await;
         create_snapshot(cluster, "disk", "backup").await;
         sleep(TIMEOUT).await;
-        cluster.network().add_rule(RuleAction::Drop, |message| {
-            message.is_from("node-1")
-                && (message.is_request::<Heartbeat>() || message.is_request::<CompareDigests>())
-        });
+        let network = cluster.network();
+        network.add_rule(RuleAction::Drop, move |it| it.is_from("node-1") && is_lost(it));
         delete_snapshot(cluster, "backup").await;
+        // Repair's `ReadEntries`, which has keys, also fetches the catalog, and can thereby restore
+        // the rows within one `check_interval`. It is dropped until `node-1` has the deletion.
+        let deletion_revision = cluster.borrow_state().revision();
+        network.add_rule(RuleAction::Drop, move |message| {
+            message.is_from("node-1")
+                && message.decode_request::<ReadEntries>().is_some_and(|request| {
+                    !request.keys.is_empty() && request.known_revision < deletion_revision
+                })
+        });
 
         volume.discard(0, end).await.unwrap();
 
         assert_zeros(&volume, 0, end).await;
+    });
+}
+
+#[test]
+fn keeps_granted_rows_on_member_that_has_not_learned_of_snapshot_deletion() {
+    discard_before_member_learns_of_deletion(|message| {
+        message.is_request::<Heartbeat>() || message.is_request::<CompareDigests>()
+    });
+}
+
+/// An open bug; see `journal/bugs/granted-rows-before-deletion-arrives.md`.
+#[test]
+#[should_panic(expected = "R16: node-1 has too few rows")]
+fn keeps_granted_rows_on_member_that_nobody_can_tell_of_snapshot_deletion() {
+    discard_before_member_learns_of_deletion(|message| {
+        message.is_request::<Heartbeat>()
+            || message.is_request::<CompareDigests>()
+            || message.is_request::<ReadEntries>()
     });
 }
 
@@ -375,22 +400,33 @@ fn measure_discard_during_backup(
     duration
 }
 
-#[test]
-fn delays_snapshot_that_would_make_large_discard_lack_rows() {
-    let duration = measure_discard_during_backup(
+/// Takes a snapshot during a large discard on nodes without free rows. Returns the discard's duration.
+fn measure_discard_that_delays_snapshot(disk_latency: Duration) -> Duration {
+    measure_discard_during_backup(
         async |cluster, client| {
             create_volume(cluster, "filler", false).await;
             fill_slots_and_rows(cluster, &client.open_volume("filler").await.unwrap()).await;
             set_slot_counts(cluster, 100).await;
-            let latency = TIMEOUT / 100;
             for name in cluster.list_node_names() {
-                cluster.get_disk(&name).set_latency(latency..=latency);
+                cluster.get_disk(&name).set_latency(disk_latency..=disk_latency);
             }
         },
         async |cluster| create_snapshot(cluster, "disk", "backup").await,
-    );
+    )
+}
+
+#[test]
+fn delays_snapshot_that_would_make_large_discard_lack_rows() {
+    let duration = measure_discard_that_delays_snapshot(TIMEOUT / 100);
 
     assert!(duration < TIMEOUT / 4, "the discard lacked rows: duration={duration:?}");
+}
+
+#[test]
+fn creates_snapshot_after_discard_that_delays_it_beyond_drain_timeout() {
+    let duration = measure_discard_that_delays_snapshot(TIMEOUT / 30);
+
+    assert!(duration > TIMEOUT / 4, "the discard was too short: duration={duration:?}");
 }
 
 /// Fills the table's initial rows, and leaves free slots into which it can grow.

@@ -4,6 +4,7 @@ mod admin;
 mod allocation;
 mod attachment;
 mod certificates;
+mod checkpoints;
 mod deletions;
 mod discard_space;
 mod fencing;

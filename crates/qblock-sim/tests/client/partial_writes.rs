@@ -9,16 +9,20 @@ use futures::{FutureExt, StreamExt, stream};
 use qblock_client::{Client, ClientConfig, ErrorKind, MAX_REQUEST_BYTES, Volume};
 use qblock_protocol::MAX_WRITE_STRIPES;
 use qblock_protocol::message::block::{Accept, Release, Stage};
-use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting, VolumeCommand};
+use qblock_protocol::message::control::{
+    AdminCommand, HoldScope, NodeCommand, Setting, VolumeCommand,
+};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use qblock_store::SpaceClass;
+use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
+use crate::layer_space::set_slot_counts;
 use crate::space::{delete_snapshot, fill_volume};
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, create_clone, create_config,
-    create_options, create_snapshot, create_volume, generate_data, get_error_kind, get_share_slots,
-    open_as, record_requests, run_on_three_nodes, run_scenario, write_data,
+    create_options, create_snapshot, create_volume, generate_data, get_error_kind, get_head_key,
+    get_share_slots, open_as, record_requests, run_on_three_nodes, run_scenario, write_data,
 };
 use crate::write_back::raise_credit_window;
 
@@ -114,6 +118,18 @@ fn applies_all_or_none_of_write_if_member_stops_at_any_step_and_full_member_lack
 
 /// An open bug; see `journal/bugs/small-write-half-applied.md`.
 #[test]
+#[should_panic(expected = "OutOfSpace")]
+fn overwrites_block_that_full_member_lacks_while_another_member_is_down() {
+    run_scenario(create_options(&[100; 3]), create_config("first"), async |cluster, _, volume| {
+        write_block_that_full_member_lacks(cluster, &volume).await;
+        cluster.kill_process("node-0");
+
+        write_data(&volume, BLOCK, BLOCK, 2).await;
+    });
+}
+
+/// An open bug; see `journal/bugs/small-write-half-applied.md`.
+#[test]
 #[should_panic(expected = "more than one synced round trip: modes=[PersistOnly, Replicated]")]
 fn writes_block_that_full_member_refuses_in_one_synced_round_trip() {
     run_scenario(create_options(&[100; 3]), create_config("first"), async |cluster, _, volume| {
@@ -163,14 +179,9 @@ fn completes_admitted_write_after_partition_in_which_cluster_fills() {
     check_write_of_silent_client(TIMEOUT);
 }
 
-/// The write is never half applied, but its wait is an open bug; see
-/// `journal/bugs/silent-gateway-loses-reservations.md`.
 #[test]
-#[should_panic(expected = "the admitted write has waited for space")]
 fn completes_admitted_write_after_silence_beyond_quorum_timeout_in_which_cluster_fills() {
-    let has_waited = write_while_other_volume_fills(false, async |_| sleep(2 * TIMEOUT).await);
-
-    assert!(!has_waited, "the admitted write has waited for space");
+    assert!(!write_while_other_volume_fills(false, async |_| sleep(2 * TIMEOUT).await));
 }
 
 /// Cuts off a client with an admitted write, whose first block is an overwrite. After `inject_fault`,
@@ -226,16 +237,40 @@ fn completes_admitted_write_after_partition_in_which_grants_of_absent_member_are
     assert!(!write_while_other_volume_fills(true, async |_| {}));
 }
 
-/// The write is never half applied, but its wait is an open bug; see
-/// `journal/bugs/restarted-nodes-lose-reservations.md`.
+fn restart_nodes(cluster: &Rc<Cluster>, stop_node: fn(&Cluster, &str)) {
+    for name in cluster.list_node_names() {
+        stop_node(cluster, &name);
+        cluster.start_process(&name);
+    }
+}
+
+#[test]
+fn completes_admitted_write_after_all_nodes_have_restarted_and_filled() {
+    for stop_node in [Cluster::kill_process, Cluster::cut_power] {
+        assert!(!write_while_other_volume_fills(false, async |cluster| {
+            restart_nodes(cluster, stop_node);
+        }));
+    }
+}
+
+#[test]
+fn completes_admitted_write_after_nodes_have_restarted_repeatedly_since_its_expiry() {
+    assert!(!write_while_other_volume_fills(false, async |cluster| {
+        for _ in 0..2 {
+            sleep(TIMEOUT / 2).await;
+            restart_nodes(cluster, Cluster::cut_power);
+        }
+    }));
+}
+
+/// An open bug; see `journal/lasting-reservations.md`.
 #[test]
 #[should_panic(expected = "the admitted write has waited for space")]
-fn completes_admitted_write_after_all_nodes_have_restarted_and_filled() {
+fn completes_admitted_write_after_quotas_were_lowered() {
     let has_waited = write_while_other_volume_fills(false, async |cluster| {
-        for name in cluster.list_node_names() {
-            cluster.kill_process(&name);
-            cluster.start_process(&name);
-        }
+        set_slot_counts(cluster, 24).await;
+        let cluster = Rc::clone(cluster);
+        spawn_local(sleep(10 * TIMEOUT).then(async move |()| set_slot_counts(&cluster, 200).await));
     });
 
     assert!(!has_waited, "the admitted write has waited for space");
@@ -276,8 +311,24 @@ fn frees_expired_slots_when_their_client_returns() {
 }
 
 #[test]
-fn frees_expired_slots_of_dead_client_that_is_never_fenced() {
-    check_release_of_expired_slots(TIMEOUT / 2, async |_| sleep(TIMEOUT).await);
+fn frees_expired_slots_of_restarted_nodes_when_their_client_returns() {
+    check_release_of_expired_slots(TIMEOUT / 2, async |cluster| {
+        restart_nodes(cluster, Cluster::cut_power);
+        sleep(TIMEOUT / 4).await;
+        assert!(count_expired_slots(cluster) > 0);
+        cluster.network().remove_faults();
+        sleep(TIMEOUT / 4).await;
+        restart_nodes(cluster, Cluster::cut_power);
+    });
+}
+
+#[test]
+fn names_dead_client_in_status_until_forced_detach_frees_its_expired_slots() {
+    check_release_of_expired_slots(3 * TIMEOUT, async |cluster| {
+        let activities = cluster.fetch_status().await.unwrap().activities.join("\n");
+        assert!(activities.contains(r#"writes of "first" to volume "disk""#), "{activities}");
+        cluster.administer_volume("disk", VolumeCommand::FORCED_DETACH).await.unwrap();
+    });
 }
 
 #[test]
@@ -459,27 +510,56 @@ fn refuses_discard_whose_stripes_after_largest_write_lack_rows() {
 }
 
 #[test]
-fn applies_all_or_none_of_discard_after_snapshot_deletion_while_member_is_absent() {
+fn completes_discard_of_full_cluster_after_snapshot_deletion_while_member_is_absent() {
     for inject_fault in [Cluster::kill_process, Cluster::pause_process] {
         for length in [MAX_REQUEST_BYTES as u64, LARGE_BYTES] {
             let options = create_options(&[200; 3]);
             run_scenario(options, create_config("first"), async |cluster, _, volume| {
                 let end = fill_volume(cluster, &volume).await;
-                let old_data = volume.read_bytes(0, end as usize).await.unwrap();
                 create_snapshot(cluster, "disk", "old").await;
                 delete_snapshot(cluster, "old").await;
                 inject_fault(cluster, "node-2");
 
-                match get_error_kind(volume.discard(0, length).await) {
-                    None => assert_zeros(&volume, 0, end).await,
-                    Some(kind) => {
-                        assert_eq!(kind, ErrorKind::OutOfSpace);
-                        assert_content(&volume, 0, &old_data).await;
-                    }
-                }
+                volume.discard(0, length).await.unwrap();
+
+                assert_zeros(&volume, 0, end).await;
             });
         }
     }
+}
+
+#[test]
+fn refuses_divided_discard_whose_last_block_needs_spent_grant_of_absent_member() {
+    let options = create_options(&[800, 800, 800, 60]);
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        let has_member = |&offset: &u64| {
+            let group_id = cluster.compute_group_id(get_head_key(cluster, &volume, offset));
+            cluster.list_member_names(group_id).contains(&"node-3".into())
+        };
+        let list_offsets = |start| (start..).step_by(BLOCK as usize);
+        let scope = HoldScope::Host("node-3".into());
+        cluster
+            .administer(AdminCommand::CreateHold { scope, duration: 100 * TIMEOUT })
+            .await
+            .unwrap();
+        let start = list_offsets(0).find(|offset| !has_member(offset)).unwrap();
+        let data = write_data(&volume, start, BLOCK, 1).await;
+        cluster.kill_process("node-3");
+        let mut end = start;
+        for offset in list_offsets(start).filter(has_member) {
+            if volume.write(offset, data.clone()).await.is_err() {
+                break;
+            }
+            end = offset + BLOCK;
+        }
+        create_snapshot(cluster, "disk", "old").await;
+        delete_snapshot(cluster, "old").await;
+
+        let result = timeout(2 * TIMEOUT, volume.discard(start, end - start)).await;
+
+        assert_eq!(result.map(get_error_kind), Ok(Some(ErrorKind::OutOfSpace)));
+        assert_content(&volume, start, &data).await;
+    });
 }
 
 #[test]

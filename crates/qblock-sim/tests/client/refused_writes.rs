@@ -19,8 +19,8 @@ use crate::partial_writes::write_block_that_full_member_lacks;
 use crate::space::{delete_snapshot, fill_volume};
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, create_config, create_options, create_snapshot,
-    create_volume, generate_data, get_error_kind, open_as, record_requests, run_scenario,
-    write_data,
+    create_volume, generate_data, get_error_kind, open_as, record_requests, release_retained_space,
+    run_scenario, write_data,
 };
 use crate::write_back::raise_credit_window;
 
@@ -206,6 +206,7 @@ fn check_interrupted_wait(are_nodes_restarted: bool, interruption: Interruption)
             cluster.start_process(name);
         }
         sleep(if are_nodes_restarted { TIMEOUT / 3 } else { 7 * TIMEOUT / 3 }).await;
+        release_retained_space(cluster, &volume).await;
         let mut end = 0;
         while other_volume.write(end, generate_data(2, 4 * BLOCK)).await.is_ok() {
             end += 4 * BLOCK;
@@ -230,10 +231,10 @@ fn reports_interrupted_write_that_has_lost_its_reservations_as_indeterminate() {
     }
 }
 
-/// The only stripe of a large discard lacks the rows of an absent member, so it is discarded one block
-/// at a time.
+/// The only stripe of a large discard lacks the rows of an absent member, so it is discarded in
+/// parts.
 #[test]
-fn reports_large_discard_as_indeterminate_if_forced_detach_follows_first_block_of_stripe() {
+fn reports_large_discard_as_indeterminate_if_forced_detach_follows_first_part_of_stripe() {
     run_scenario(create_options(&[200; 3]), create_config("first"), async |cluster, _, volume| {
         create_volume(cluster, "other", false).await;
         let other_volume = open_as(cluster, "second", "other").await;
@@ -263,19 +264,20 @@ fn reports_large_discard_as_indeterminate_if_forced_detach_follows_first_block_o
                 let request = message.decode_request::<Stage>();
                 request.is_some_and(|stage| stage.proposals[0].key.block_index.get() > 0)
             });
-            let is_second_block = |stage: Stage| stage.proposals[0].key.block_index.get() == 1;
-            network
-                .wait_for_message(move |message| {
-                    message.decode_request().is_some_and(is_second_block)
-                })
-                .await;
+            let get_start_bytes = |message: &Message| {
+                let key = message.decode_request::<Stage>()?.proposals[0].key;
+                Some(key.block_index.get() as usize * BLOCK as usize)
+            };
+            let is_later_part = move |message: &Message| get_start_bytes(message) > Some(0);
+            let second_part = network.wait_for_message(is_later_part).await;
             Interruption::ForcedDetach.interrupt_writes(cluster, &volume).await;
+            get_start_bytes(&second_part).unwrap()
         };
 
-        let (result, ()) = join(volume.discard(0, LARGE_BYTES), faults).await;
+        let (result, zero_bytes) = join(volume.discard(0, LARGE_BYTES), faults).await;
 
         let reader = open_as(cluster, "third", "disk").await;
-        let expected = [&[0; BLOCK as usize][..], &old_data[BLOCK as usize..]].concat();
+        let expected = [&vec![0; zero_bytes], &old_data[zero_bytes..]].concat();
         assert_content(&reader, 0, &expected).await;
         let error = result.unwrap_err();
         assert!(error.is_indeterminate(), "kind={:?} error={error}", error.kind());

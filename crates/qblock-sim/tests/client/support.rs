@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_client::{Client, ClientConfig, ErrorKind, Volume, VolumeError};
+use qblock_protocol::message::block::ReservationOwner;
 use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
 use qblock_protocol::{BlockIndex, BlockKey, ClusterId, Method, VolumeEntry};
 use qblock_sim::{Cluster, ClusterOptions};
@@ -109,6 +110,17 @@ pub fn get_error_kind<T>(result: Result<T, VolumeError>) -> Option<ErrorKind> {
 
 pub fn get_entry(cluster: &Cluster, volume: &Volume) -> VolumeEntry {
     VolumeEntry::clone(cluster.borrow_state().get_volume(volume.volume_id()).unwrap())
+}
+
+/// Makes the running nodes free all space that they keep for the holder of `volume`, without fencing it.
+pub async fn release_retained_space(cluster: &Cluster, volume: &Volume) {
+    let session_id = get_entry(cluster, volume).holder.unwrap().session_id;
+    let request = ReservationOwner { session_id, connection_id: u64::MAX }.to_final_release();
+    let admin = cluster.connect_admin();
+    admin.fetch_state().await.unwrap();
+    for node in cluster.list_running_nodes() {
+        admin.cluster().call_node(node.get_member().unwrap().node_id, &request).await.unwrap();
+    }
 }
 
 pub fn get_head_key(cluster: &Cluster, volume: &Volume, offset: u64) -> BlockKey {

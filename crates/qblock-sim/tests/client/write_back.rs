@@ -15,7 +15,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::support::{
     BLOCK, STRIPE, assert_content, create_config, create_options, create_volume, generate_data,
-    get_entry, get_head_key, get_share_slots, measure_duration, open_as, run_scenario, write_data,
+    get_entry, get_head_key, get_share_slots, measure_duration, open_as, release_retained_space,
+    run_scenario, write_data,
 };
 
 const FAILING_NODE: &str = "node-0";
@@ -294,7 +295,7 @@ fn reads_blocks_missed_by_member_that_lost_their_credits_in_restart() {
             // The last rows of node-2 are kept for the silent writer until their retention ends.
             if let Err(error) = other_volume.write(index * BLOCK, generate_data(1, BLOCK)).await {
                 assert_eq!(error.kind(), ErrorKind::OutOfSpace, "error={error}");
-                sleep(RESOLUTION_DELAY).await;
+                release_retained_space(cluster, &volume).await;
                 write_data(&other_volume, index * BLOCK, BLOCK, 1).await;
             }
         }
@@ -380,6 +381,7 @@ fn reads_overwrites_of_blocks_that_full_member_lacks_after_repeated_failures() {
             assert_readable(cluster, acknowledged_blocks.clone()).await;
             cluster.list_process_names().iter().for_each(|name| cluster.start_process(name));
             sleep(Duration::from_secs(10)).await;
+            release_retained_space(cluster, &writer).await;
         }
         assert_eq!(acknowledged_blocks.len(), 90);
     });

@@ -1,9 +1,12 @@
 //! Gateways that reach no leader (W5).
 
+use qblock_protocol::GroupId;
 use qblock_protocol::message::control::{
     AttachWriter, FenceSilentHolder, Heartbeat, ReportClaims, VolumeCommand,
 };
-use qblock_protocol::message::session::{AnnounceOpenVolumes, PushSignedState};
+use qblock_protocol::message::session::{
+    AnnounceOpenVolumes, FetchEntries, FetchState, PushSignedState,
+};
 use qblock_sim::{Message, RuleAction, wait_until};
 use std::cell::Cell;
 use std::io;
@@ -57,6 +60,55 @@ fn refuses_guest_that_opened_without_leader_before_another_writer() {
     }
 }
 
+/// Fails over from a guest that only the claim file of gateway 0 knows, and rebuilds the controllers once
+/// that gateway has reported it. No node hears from either until then.
+fn check_report_before_rebuild(are_controllers_empty: bool) {
+    let options = FleetOptions { uses_raft: true, ..FleetOptions::new(Naming::BareName) };
+    Fleet::run(options, async |fleet| {
+        let (cluster, network) = (fleet.cluster(), fleet.cluster().network());
+        let wipe_controllers = || {
+            cluster.list_controller_names().iter().for_each(|name| cluster.wipe_controller(name))
+        };
+        fleet.block_controllers(0, RuleAction::Drop);
+        let guest = start_bare_guest(fleet, 0).await;
+        fleet.kill_gateway(0);
+        run_replacement(fleet, 1).await;
+        sleep(SHORT_DELAY).await;
+        if are_controllers_empty {
+            wipe_controllers();
+            cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+        }
+        fleet.remove_faults();
+        let rule_id = network.add_rule(RuleAction::Drop, |message| {
+            message.sender.starts_with("node") != message.receiver.starts_with("node")
+        });
+        let reply = network.wait_for_message(|message| {
+            message.is_to("gateway-0")
+                && matches!(message.decode_reply::<ReportClaims>(), Some(Ok(Ok(_))))
+        });
+        timeout(4 * LONG_DELAY, reply).await.expect("the gateway reports its claim file");
+        sleep(LONG_DELAY / 4).await;
+
+        fleet.kill_gateway(0);
+        wipe_controllers();
+        network.remove_rule(rule_id);
+        fleet.rebuild_controllers().await;
+
+        recover(fleet).await;
+        assert_write_refused(&guest).await;
+    });
+}
+
+#[test]
+fn refuses_guest_whose_claim_was_reported_to_empty_controllers() {
+    check_report_before_rebuild(true);
+}
+
+#[test]
+fn refuses_guest_whose_reported_claim_no_node_has_stored_before_rebuild() {
+    check_report_before_rebuild(false);
+}
+
 #[test]
 fn refuses_guest_that_restarted_without_leader_before_failover() {
     run_by_id_and_name(async |fleet| {
@@ -85,6 +137,31 @@ fn admits_guest_that_opened_closed_volume_without_leader() {
         fleet.start_migration(&guest, 1).await.unwrap();
         guest.write(0).await.unwrap();
         guest.finish_migration();
+
+        guest.write(0).await.unwrap();
+    });
+}
+
+#[test]
+fn admits_guest_that_opened_without_leader_under_claim_whose_end_no_node_knew() {
+    run_by_name(async |fleet| {
+        let (network, first_guest) = (fleet.cluster().network(), fleet.start_writer(0).await);
+        sleep(LONG_DELAY).await;
+        let heartbeat_rule_id = network.add_rule(RuleAction::Drop, Message::is_reply::<Heartbeat>);
+        first_guest.shut_down();
+        let check_end = || fleet.get_claim_state(0).map_or(Ok(()), |it| Err(format!("{it:?}")));
+        wait_until(LONG_DELAY, check_end).await;
+        fleet.kill_gateway(0);
+        fleet.block_controllers(0, RuleAction::Drop);
+        fleet.restart_gateway(0);
+        let guest = start_bare_guest(fleet, 0).await;
+
+        // The gateway learns of the end before the leader learns of the open.
+        network.remove_rule(heartbeat_rule_id);
+        fleet.remove_faults();
+        let rule_id = network.add_rule(RuleAction::Drop, Message::is_request::<ReportClaims>);
+        sleep(LONG_DELAY).await;
+        network.remove_rule(rule_id);
 
         guest.write(0).await.unwrap();
     });
@@ -341,14 +418,21 @@ fn ignores_report_of_claim_that_arrives_after_its_end() {
 }
 
 #[test]
-fn gives_errors_to_guest_of_replaced_volume_whose_claim_no_node_has() {
+fn gives_errors_to_guest_of_replaced_volume_whose_claim_only_two_nodes_have() {
     run_by_name(async |fleet| {
         fleet.block_controllers(0, RuleAction::Drop);
         let guest = start_bare_guest(fleet, 0).await;
         fleet.replace_volume(true).await.unwrap();
         sleep(LONG_DELAY).await;
-        fleet.cluster().network().add_rule(RuleAction::Hold, |message| {
-            message.is_reply::<Heartbeat>() || message.is_request::<PushSignedState>()
+        let [first_name, second_name, _] = fleet.cluster().list_member_names(GroupId::ZERO);
+        fleet.cluster().network().add_rule(RuleAction::Hold, move |message| {
+            let is_state_request = match message.is_to(&first_name) || message.is_to(&second_name) {
+                true => message.is_request::<FetchState>() || message.is_request::<FetchEntries>(),
+                false => message.is_request::<PushSignedState>(),
+            };
+            is_state_request
+                || message.is_reply::<Heartbeat>()
+                || (message.sender.starts_with("node") && message.receiver.starts_with("node"))
         });
         fleet.remove_faults();
         let is_reported = || fleet.get_claim_state(0).ok_or("the claim is not reported".into());

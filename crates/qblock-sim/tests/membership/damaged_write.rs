@@ -1,40 +1,29 @@
 //! Damage to the last write before a crash, and versions without an intact copy (R17).
 
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_client::ClientConfig;
+use qblock_protocol::BLOCK_BYTES;
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::control::{AddBlockLoss, VolumeCommand};
-use qblock_protocol::{BLOCK_BYTES, PAGES_PER_BLOCK};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use qblock_store::{DATA_FILE_NAME, SUPERBLOCK_AREA_BYTES};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    GROUP_ID, OBSERVATION_PERIOD, READER, Roles, VOLUME, WRITER, create_volume_and_assign_roles,
-    list_states, read_block, shorten_grace_period, wait_until_true,
+    GROUP_ID, OBSERVATION_PERIOD, READER, Roles, TWO_BLOCKS, VOLUME, WRITER,
+    create_volume_and_assign_roles, damage_last_blocks, list_states, read_block,
+    shorten_grace_period, wait_until_true,
 };
-
-/// Two whole blocks, so that their frame has no copy of them.
-const PAGES: Range<u64> = 0..2 * PAGES_PER_BLOCK as u64;
 
 async fn write_previous_version(cluster: &Cluster) -> (Roles, u64) {
     let roles = create_volume_and_assign_roles(cluster).await;
-    let value = cluster.write(WRITER, VOLUME, PAGES).await.unwrap();
+    let value = cluster.write(WRITER, VOLUME, TWO_BLOCKS).await.unwrap();
     cluster.wait_until_healed().await;
     sleep(Duration::from_secs(3)).await;
     (roles, value)
-}
-
-/// Damages the first page of the two blocks that the node `name` wrote last, which have its highest slots.
-fn damage_last_blocks(cluster: &Cluster, name: &str) {
-    let page_offsets = &cluster.get_disk(name).list_nonzero_pages()[DATA_FILE_NAME];
-    for &offset_bytes in page_offsets.rchunks(PAGES_PER_BLOCK).take(2).map(|block| &block[0]) {
-        cluster.flip_bit(name, DATA_FILE_NAME, offset_bytes, 0);
-    }
 }
 
 fn damage_last_frame(cluster: &Cluster, name: &str) {
@@ -52,7 +41,7 @@ fn check_acknowledged_write_survives(damage_disk: fn(&Cluster, &str)) {
         cluster.network().add_rule(RuleAction::Drop, move |message| {
             message.is_request::<Accept>() && message.is_to(&missing_name)
         });
-        let value = cluster.write(WRITER, VOLUME, PAGES).await.unwrap();
+        let value = cluster.write(WRITER, VOLUME, TWO_BLOCKS).await.unwrap();
         let names = cluster.list_process_names();
         names.iter().for_each(|name| cluster.kill_process(name));
         cluster.network().remove_faults();
@@ -89,7 +78,7 @@ fn check_write_survives_read_errors(has_commit_mark: bool) {
         if !has_commit_mark {
             cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Commit>);
         }
-        let value = cluster.write(WRITER, VOLUME, PAGES).await.unwrap();
+        let value = cluster.write(WRITER, VOLUME, TWO_BLOCKS).await.unwrap();
         if has_commit_mark {
             sleep(Duration::from_secs(1)).await;
         }
@@ -132,7 +121,9 @@ async fn leave_damaged_version(cluster: &Rc<Cluster>) -> (Roles, u64) {
     cluster.network().add_rule(RuleAction::Drop, move |message| {
         message.is_request::<Accept>() && !message.is_to(&holder_name)
     });
-    timeout(Duration::from_millis(20), cluster.write(WRITER, VOLUME, PAGES)).await.unwrap_err();
+    timeout(Duration::from_millis(20), cluster.write(WRITER, VOLUME, TWO_BLOCKS))
+        .await
+        .unwrap_err();
     [WRITER, &roles.leaving].iter().for_each(|name| cluster.kill_process(name));
     assert!(list_states(cluster, &roles.first).iter().all(|state| !state.is_committed));
     damage_last_blocks(cluster, &roles.first);

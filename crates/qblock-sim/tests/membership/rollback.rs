@@ -15,17 +15,19 @@ use qblock_protocol::message::control::{BeginChanges, Heartbeat, RegisterNode, V
 use qblock_protocol::message::position::{
     ConfirmStart, ForwardPositions, ReportPosition, StorePositions,
 };
-use qblock_protocol::message::repair::{CompareDigests, ReportMissed};
+use qblock_protocol::message::repair::{CompareDigests, ReadEntries, ReportMissed};
 use qblock_protocol::message::session::{LogPosition, PushState, Witness};
 use qblock_protocol::{GroupId, Method, NodeId};
 use qblock_quorum::WitnessPolicy;
 use qblock_sim::{Cluster, ClusterOptions, MachineImage, Message, RuleAction, RuleId};
+use qblock_store::{Reservation, SpaceClass};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    GROUP_ID, OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles,
-    discard_block, drain_node, drop_requests, get_first_page, kill_controllers, list_states,
-    read_block, sum_counters, wait_until_member, wait_until_true, write_block,
+    GROUP_ID, OBSERVATION_PERIOD, READER, TWO_BLOCKS, VOLUME, WRITER,
+    create_volume_and_assign_roles, damage_last_blocks, discard_block, drain_node, drop_requests,
+    get_first_page, kill_controllers, list_states, read_block, sum_counters, wait_until_member,
+    wait_until_true, write_block,
 };
 
 /// Longer than the interval of the background reports.
@@ -35,6 +37,16 @@ const REPORT_PERIOD: Duration = Duration::from_secs(3);
 fn create_options(node_count: usize) -> ClusterOptions {
     let node_slot_counts = vec![200; node_count];
     ClusterOptions { node_slot_counts, rack_count: node_count, ..ClusterOptions::default() }
+}
+
+/// Runs `scenario` with forwarded positions, and with the reports between the members that the product
+/// uses at this size. Three nodes never forward.
+fn run_with_each_report_path(node_count: usize, scenario: impl AsyncFn(Rc<Cluster>)) {
+    let options = create_options(node_count);
+    if node_count >= options.min_forwarding_node_count {
+        Cluster::run(options.clone(), &scenario);
+    }
+    Cluster::run(options.with_product_forwarding(), &scenario);
 }
 
 /// The members of the only group, after a first write that all of them hold.
@@ -135,7 +147,7 @@ async fn assert_value_survives(cluster: &Rc<Cluster>, members: &Members, value: 
 #[test]
 fn votes_after_restarts_with_one_partner_and_nothing_else() {
     for node_count in [3, 9] {
-        Cluster::run(create_options(node_count), async |cluster| {
+        run_with_each_report_path(node_count, async |cluster| {
             let members = write_first_value(&cluster).await;
             for _ in 0..2 {
                 cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
@@ -152,7 +164,7 @@ fn votes_after_restarts_with_one_partner_and_nothing_else() {
 
 #[test]
 fn waits_after_restart_until_one_partner_returns() {
-    Cluster::run(create_options(4), async |cluster| {
+    run_with_each_report_path(4, async |cluster| {
         let roles = create_volume_and_assign_roles(&cluster).await;
         write_block(&cluster, 0).await;
         cluster.list_node_names().iter().for_each(|name| cluster.kill_process(name));
@@ -237,7 +249,7 @@ fn waits_after_restore_without_witnesses_until_other_holder_returns() {
 
 #[test]
 fn waits_after_restore_and_removal_without_controllers() {
-    Cluster::run(create_options(4), async |cluster| {
+    run_with_each_report_path(4, async |cluster| {
         let members = write_first_value(&cluster).await;
         write_with_two_votes(&cluster, &members).await;
         cluster.remove_node(&members.subject).await.unwrap();
@@ -276,7 +288,7 @@ async fn assert_restart_never_votes(cluster: &Rc<Cluster>, name: &str) {
 
 #[test]
 fn abstains_after_restart_if_controllers_refuse_it_as_removed() {
-    Cluster::run(create_options(4), async |cluster| {
+    run_with_each_report_path(4, async |cluster| {
         let name = remove_stopped_member(&cluster).await;
         drop_requests::<PushState>(&cluster, &name);
 
@@ -317,7 +329,7 @@ fn keeps_position_on_holder_that_loses_power_directly_after_certificate() {
 #[test]
 fn detects_restore_from_witnesses_while_other_holder_is_down() {
     for node_count in [4, 9] {
-        Cluster::run(create_options(node_count), async |cluster| {
+        run_with_each_report_path(node_count, async |cluster| {
             let members = write_first_value(&cluster).await;
             kill_controllers(&cluster);
             let value = write_with_two_votes(&cluster, &members).await;
@@ -335,7 +347,7 @@ fn detects_restore_from_witnesses_while_other_holder_is_down() {
 #[test]
 fn votes_after_power_loss_with_dead_member_and_no_operator() {
     for node_count in [4, 9] {
-        Cluster::run(create_options(node_count), async |cluster| {
+        run_with_each_report_path(node_count, async |cluster| {
             let members = write_first_value(&cluster).await;
             let value = write_with_two_votes(&cluster, &members).await;
             cut_all_power(&cluster);
@@ -350,7 +362,7 @@ fn votes_after_power_loss_with_dead_member_and_no_operator() {
 
 #[test]
 fn votes_after_power_loss_directly_after_replacement_of_dead_witness() {
-    Cluster::run(create_options(5), async |cluster| {
+    run_with_each_report_path(5, async |cluster| {
         let Members { subject, holder, third, value, .. } = write_first_value(&cluster).await;
         let is_witness = |name: &String| list_witnesses(&cluster, &subject).contains(name);
         let dead_name = [holder, third].into_iter().find(is_witness).unwrap();
@@ -369,7 +381,7 @@ fn votes_after_power_loss_directly_after_replacement_of_dead_witness() {
 #[test]
 #[should_panic(expected = "Unconfirmed")]
 fn votes_after_power_loss_in_two_stages_with_dead_member_and_no_operator() {
-    Cluster::run(create_options(4), async |cluster| {
+    run_with_each_report_path(4, async |cluster| {
         let Members { subject, holder, third, value, .. } = write_first_value(&cluster).await;
         let mut first_names = cluster.list_node_names();
         first_names.retain(|name| ![&subject, &third].contains(&name));
@@ -385,7 +397,7 @@ fn votes_after_power_loss_in_two_stages_with_dead_member_and_no_operator() {
 
 #[test]
 fn keeps_write_in_flight_during_resolution_without_witnesses_and_restore() {
-    Cluster::run(create_options(9), async |cluster| {
+    run_with_each_report_path(9, async |cluster| {
         let Members { subject, holder, third, image, .. } = write_first_value(&cluster).await;
         let config = ClientConfig { name: "resolver".into(), ..ClientConfig::default() };
         let (network, resolver) = (cluster.network(), cluster.connect_client("rack-0", config));
@@ -430,7 +442,7 @@ fn keeps_write_in_flight_during_resolution_without_witnesses_and_restore() {
 /// The first witness has a report from before its replacement, but none of the write.
 #[test]
 fn waits_after_restore_while_witness_replies_that_was_listed_again() {
-    Cluster::run(create_options(5), async |cluster| {
+    run_with_each_report_path(5, async |cluster| {
         let members = write_first_value(&cluster).await;
         let subject = members.subject.as_str();
         let is_witness = |name: &String| list_witnesses(&cluster, subject).contains(name);
@@ -477,7 +489,7 @@ fn writes_without_controllers_and_one_of_three_racks_after_outage_of_another() {
 
 #[test]
 fn waits_after_restore_while_only_one_witness_replies() {
-    Cluster::run(create_options(9), async |cluster| {
+    run_with_each_report_path(9, async |cluster| {
         let members = write_first_value(&cluster).await;
         let [first, second, uninformed] = list_witnesses(&cluster, &members.subject);
         drop_requests::<StorePositions>(&cluster, &uninformed);
@@ -494,7 +506,7 @@ fn waits_after_restore_while_only_one_witness_replies() {
 
 #[test]
 fn waits_after_restore_while_only_witnesses_of_its_outdated_list_reply() {
-    Cluster::run(create_options(9), async |cluster| {
+    run_with_each_report_path(9, async |cluster| {
         let members = write_first_value(&cluster).await;
         let [first, second, _] = list_witnesses(&cluster, &members.subject);
         cluster.kill_process(&members.third);
@@ -514,7 +526,7 @@ fn waits_after_restore_while_only_witnesses_of_its_outdated_list_reply() {
 
 #[test]
 fn waits_after_restore_while_only_witnesses_without_its_report_reply() {
-    Cluster::run(create_options(9), async |cluster| {
+    run_with_each_report_path(9, async |cluster| {
         let members = write_first_value(&cluster).await;
         let [first, second, uninformed] = list_witnesses(&cluster, &members.subject);
         drop_requests::<StorePositions>(&cluster, &uninformed);
@@ -532,7 +544,7 @@ fn waits_after_restore_while_only_witnesses_without_its_report_reply() {
 
 #[test]
 fn waits_after_restore_while_witness_that_was_rolled_back_replies() {
-    Cluster::run(create_options(9), async |cluster| {
+    run_with_each_report_path(9, async |cluster| {
         let members = write_first_value(&cluster).await;
         let [restored, stopped, uninformed] = list_witnesses(&cluster, &members.subject);
         let snapshot = cluster.get_disk(&restored).take_snapshot();
@@ -606,7 +618,7 @@ fn detects_restored_data_directory_after_reboot_from_witness_file_alone() {
 
 #[test]
 fn detects_restore_over_write_with_three_votes_from_background_report() {
-    Cluster::run(create_options(9), async |cluster| {
+    run_with_each_report_path(9, async |cluster| {
         let members = write_first_value(&cluster).await;
         let [witness, ..] = list_witnesses(&cluster, &members.subject);
         write_block(&cluster, 0).await;
@@ -623,7 +635,7 @@ fn detects_restore_over_write_with_three_votes_from_background_report() {
 #[test]
 fn detects_two_restores_over_write_with_three_votes_from_third_member_alone() {
     for third_index in 0..3 {
-        Cluster::run(create_options(9), async |cluster| {
+        run_with_each_report_path(9, async |cluster| {
             write_first_value(&cluster).await;
             let mut names = cluster.list_member_names(GROUP_ID);
             names.rotate_left(third_index);
@@ -650,7 +662,7 @@ fn detects_two_restores_over_write_with_three_votes_from_third_member_alone() {
 fn stores_positions_of_three_votes_on_all_members_within_a_second_if_writer_reaches_only_some() {
     for (dropped_mask, delay_ms) in (0..8).flat_map(|mask| [0, 300, 700].map(|delay| (mask, delay)))
     {
-        Cluster::run(create_options(9), async |cluster| {
+        run_with_each_report_path(9, async |cluster| {
             write_first_value(&cluster).await;
             let names = cluster.list_member_names(GROUP_ID);
             for (index, name) in names.clone().into_iter().enumerate() {
@@ -691,9 +703,25 @@ fn stores_positions_of_three_votes_on_all_members_within_a_second_if_writer_reac
 
 #[test]
 fn sends_no_position_reports_between_members_for_writes_with_three_votes() {
-    Cluster::run(create_options(9), async |cluster| {
+    assert_eq!(count_reports_between_members(create_options(9)), 0);
+}
+
+#[test]
+fn replaces_position_reports_between_members_from_16_nodes_on() {
+    let [smaller_count, larger_count] = [15, 16].map(|node_count| {
+        count_reports_between_members(create_options(node_count).with_product_forwarding())
+    });
+
+    assert!(smaller_count > 0);
+    assert_eq!(larger_count, 0);
+}
+
+/// Counts the reports during ten writes with three votes.
+fn count_reports_between_members(options: ClusterOptions) -> usize {
+    let report_count = Rc::new(Cell::new(0));
+    Cluster::run(options, async |cluster| {
         write_first_value(&cluster).await;
-        let (names, report_count) = (cluster.list_member_names(GROUP_ID), Rc::new(Cell::new(0)));
+        let names = cluster.list_member_names(GROUP_ID);
         let observed_count = Rc::clone(&report_count);
         cluster.network().add_observer(move |message| {
             if message.is_request::<ReportPosition>()
@@ -708,14 +736,22 @@ fn sends_no_position_reports_between_members_for_writes_with_three_votes() {
             write_block(&cluster, 0).await;
             sleep(Duration::from_millis(730)).await;
         }
-
-        assert_eq!(report_count.get(), 0);
     });
+    report_count.get()
 }
 
 /// Restores two members to before a write with three votes, which no report has followed. Returns
 /// the members with that write's value.
 async fn restore_two_members(cluster: &Cluster, has_commit_marks: bool) -> Members {
+    restore_two_members_after(cluster, has_commit_marks, async |_| {}).await
+}
+
+/// Like [`restore_two_members`], with `run_steps` between the write and the restores.
+async fn restore_two_members_after(
+    cluster: &Cluster,
+    has_commit_marks: bool,
+    run_steps: impl AsyncFnOnce(&Members),
+) -> Members {
     let members = write_first_value(cluster).await;
     let holder_image = cluster.take_machine_image(&members.holder);
     drop_all_requests::<ReportPosition>(cluster);
@@ -726,6 +762,7 @@ async fn restore_two_members(cluster: &Cluster, has_commit_marks: bool) -> Membe
     let value = write_block(cluster, 0).await;
     wait_until_true(|| list_states(cluster, &members.third)[0].is_committed == has_commit_marks)
         .await;
+    run_steps(&members).await;
     // The writer has the positions of the votes.
     [WRITER, READER].iter().for_each(|name| cluster.kill_process(name));
     cluster.restore_machine(&members.subject, &members.image);
@@ -759,7 +796,7 @@ async fn assert_restored_members_return_value(cluster: &Rc<Cluster>, members: &M
 fn keeps_write_of_last_second_after_two_restores_while_third_member_answers() {
     for (node_count, reboots_third) in [(3, false), (3, true), (9, false), (9, true)] {
         for has_commit_marks in [true, false] {
-            Cluster::run(create_options(node_count), async |cluster| {
+            run_with_each_report_path(node_count, async |cluster| {
                 let members = restore_two_members(&cluster, has_commit_marks).await;
                 if reboots_third {
                     cluster.reboot_machine(&members.third);
@@ -818,15 +855,211 @@ fn keeps_unmarked_write_of_last_second_after_two_restores_and_later_fence() {
     });
 }
 
-/// An open bug: see `journal/review-of-adoption-and-pacing.md`.
 #[test]
-#[should_panic(expected = "the restored members lack the write")]
 fn keeps_unmarked_write_of_last_second_after_two_restores_later_fence_and_restarts() {
     Cluster::run(create_options(3), async |cluster| {
         let (members, rule_id) = restore_two_members_and_store_fence(&cluster).await;
 
         [&members.subject, &members.holder].iter().for_each(|name| cluster.kill_process(name));
         cluster.network().remove_rule(rule_id);
+
+        assert_restored_members_return_value(&cluster, &members).await;
+    });
+}
+
+#[test]
+fn obeys_later_fence_after_restart_for_partner_that_it_has_counted() {
+    Cluster::run(create_options(3), async |cluster| {
+        let Members { subject, holder, third, .. } = write_first_value(&cluster).await;
+        let get_version = |name| list_states(&cluster, name)[0].record.version;
+        let first_version = get_version(&third);
+        prevent_repair_and_resolution(&cluster);
+        drop_requests::<Accept>(&cluster, &subject);
+        drop_requests::<Accept>(&cluster, &holder);
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, Message::is_request::<Accept>);
+        timeout(Duration::from_millis(100), write_block(&cluster, 0)).await.unwrap_err();
+        // The subject counts the third member, and stays unconfirmed without the holder.
+        cluster.kill_process(&holder);
+        cluster.reboot_machine(&subject);
+        cluster.start_process(&subject);
+        sleep(Duration::from_millis(500)).await;
+        cluster.network().remove_rule(rule_id);
+        wait_until_true(|| get_version(&third) > first_version).await;
+        cluster.kill_process(WRITER);
+        let command = VolumeCommand::Detach { gateway_name: None, is_forced: true };
+        cluster.administer_volume(VOLUME, command).await.unwrap();
+        sleep(REPORT_PERIOD).await;
+
+        cluster.kill_process(&subject);
+        cluster.start_process(&subject);
+
+        assert_node_waits(&cluster, &subject).await;
+        assert_eq!(get_version(&subject), first_version);
+    });
+}
+
+/// Starts the restored members, and reserves all their slots of `classes` before they adopt the
+/// unmarked write.
+async fn start_members_without_space(
+    cluster: &Rc<Cluster>,
+    members: &Members,
+    classes: &[SpaceClass],
+) -> Vec<Reservation> {
+    let rule_id = drop_all_requests::<ListDifferentEntries>(cluster);
+    start_processes_except(cluster, &[WRITER, READER]);
+    let mut reservations = Vec::new();
+    for name in [&members.subject, &members.holder] {
+        wait_until_true(|| cluster.get_node(name).is_some()).await;
+        let store = cluster.get_node(name).unwrap().store().clone();
+        for &class in classes {
+            let slot_count = store.count_available_slots(class);
+            reservations.push(store.reserve(class, slot_count).await.unwrap());
+        }
+    }
+    cluster.network().remove_rule(rule_id);
+    reservations
+}
+
+#[test]
+fn keeps_unmarked_write_of_last_second_after_two_restores_with_only_write_back_slots() {
+    for node_count in [3, 9] {
+        run_with_each_report_path(node_count, async |cluster| {
+            let members = restore_two_members(&cluster, false).await;
+
+            let _reservations =
+                start_members_without_space(&cluster, &members, &[SpaceClass::Overwrite]).await;
+
+            assert_restored_members_return_value(&cluster, &members).await;
+        });
+    }
+}
+
+#[test]
+fn waits_after_two_restores_until_it_has_slot_for_unmarked_write() {
+    for node_count in [3, 9] {
+        run_with_each_report_path(node_count, async |cluster| {
+            let classes = [SpaceClass::Overwrite, SpaceClass::WriteBack];
+            let members = restore_two_members(&cluster, false).await;
+            let reservations = start_members_without_space(&cluster, &members, &classes).await;
+            assert_node_waits(&cluster, &members.subject).await;
+
+            drop(reservations);
+
+            assert_restored_members_return_value(&cluster, &members).await;
+        });
+    }
+}
+
+#[test]
+fn adopts_replicated_write_without_slot_after_two_restores() {
+    Cluster::run(create_options(3), async |cluster| {
+        let classes = [SpaceClass::Overwrite, SpaceClass::WriteBack];
+        let members = restore_two_members(&cluster, false).await;
+        // Otherwise the holder would adopt only from the third member.
+        cluster.reboot_machine(&members.third);
+        let mut reservations = start_members_without_space(&cluster, &members, &classes).await;
+        let holder = members.holder.clone();
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<ListDifferentEntries>() && message.is_from(&holder)
+        });
+        // The subject's copy makes the version replicated. A recovered commit mark would need no slot either.
+        drop_all_requests::<ReadEntries>(&cluster);
+        reservations.drain(..classes.len());
+        wait_until_true(|| list_states(&cluster, &members.subject)[0].is_replicated).await;
+
+        cluster.network().remove_rule(rule_id);
+
+        assert_restored_members_return_value(&cluster, &members).await;
+    });
+}
+
+/// Leaves an unacknowledged write of `gateway` on the third member alone, and damages its payload.
+async fn leave_damaged_version(cluster: &Cluster, members: &Members, gateway: &str) {
+    let get_state = || list_states(cluster, &members.third)[0];
+    let previous_version = get_state().record.version;
+    drop_requests::<Accept>(cluster, &members.subject);
+    drop_requests::<Accept>(cluster, &members.holder);
+    tokio::select! {
+        biased;
+        result = cluster.write(gateway, VOLUME, TWO_BLOCKS) => panic!("result={result:?}"),
+        () = wait_until_true(|| get_state().record.version > previous_version) => {}
+    }
+    sleep(Duration::from_millis(20)).await;
+    damage_last_blocks(cluster, &members.third);
+}
+
+#[test]
+fn keeps_unmarked_write_below_damaged_version_after_two_restores() {
+    Cluster::run(create_options(3), async |cluster| {
+        let members = restore_two_members_after(&cluster, false, async |members| {
+            prevent_repair_and_resolution(&cluster);
+            drop_all_requests::<ReadEntries>(&cluster);
+            // The next proposal of the same writer would contain the commit mark.
+            cluster.kill_process(WRITER);
+            let command = VolumeCommand::Detach { gateway_name: None, is_forced: true };
+            cluster.administer_volume(VOLUME, command).await.unwrap();
+            leave_damaged_version(&cluster, members, READER).await;
+        })
+        .await;
+
+        assert_restored_members_return_value(&cluster, &members).await;
+    });
+}
+
+/// The third member has the unmarked write of page 1. If `is_base_damaged`, its page 0 is damaged, of which
+/// both restored members have an intact copy.
+fn check_unmarked_patch_after_two_restores(is_base_damaged: bool) {
+    Cluster::run(create_options(3), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        let [subject, holder, third] = cluster.list_member_names(GROUP_ID);
+        cluster.write(WRITER, VOLUME, TWO_BLOCKS).await.unwrap();
+        cluster.wait_until_healed().await;
+        sleep(REPORT_PERIOD).await;
+        let images = [&subject, &holder].map(|name| (name, cluster.take_machine_image(name)));
+        drop_all_requests::<ReportPosition>(&cluster);
+        drop_all_requests::<ForwardPositions>(&cluster);
+        drop_all_requests::<Commit>(&cluster);
+        let expected = cluster.write(WRITER, VOLUME, 1..2).await.unwrap();
+        [WRITER, READER].iter().for_each(|name| cluster.kill_process(name));
+        if is_base_damaged {
+            damage_last_blocks(&cluster, &third);
+        }
+
+        images.iter().for_each(|(name, image)| cluster.restore_machine(name, image));
+        cluster.network().remove_faults();
+        prevent_repair_and_resolution(&cluster);
+        start_processes_except(&cluster, &[WRITER, READER]);
+
+        wait_until_true(|| images.iter().all(|(name, _)| is_voting(&cluster, name))).await;
+        cluster.network().add_partition(&[READER], &[&third]);
+        cluster.start_process(READER);
+        let values = cluster.read(READER, VOLUME, 1..2).await.unwrap();
+        assert_eq!(values, [expected], "the restored members lack the write");
+    });
+}
+
+#[test]
+fn keeps_unmarked_patch_after_two_restores() {
+    check_unmarked_patch_after_two_restores(false);
+}
+
+/// An open bug: see `journal/review-of-0.3.md`.
+#[test]
+#[should_panic(expected = "the restored members lack the write")]
+fn keeps_unmarked_patch_of_damaged_base_after_two_restores() {
+    check_unmarked_patch_after_two_restores(true);
+}
+
+/// Two restores to before an acknowledged write leave the same bytes, which is a known issue.
+#[test]
+fn reads_previous_version_after_two_reboots_if_only_copy_of_pending_version_is_damaged() {
+    Cluster::run(create_options(3), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        leave_damaged_version(&cluster, &members, WRITER).await;
+        [WRITER, READER].iter().for_each(|name| cluster.kill_process(name));
+        cluster.network().remove_faults();
+
+        [&members.subject, &members.holder].iter().for_each(|name| cluster.reboot_machine(name));
 
         assert_restored_members_return_value(&cluster, &members).await;
     });
@@ -944,7 +1177,7 @@ fn reports_write_only_to_witnesses_and_members_of_its_group() {
 
 #[test]
 fn sends_no_report_while_idle_or_only_reading() {
-    Cluster::run(create_options(9), async |cluster| {
+    run_with_each_report_path(9, async |cluster| {
         write_first_value(&cluster).await;
         read_block(&cluster, READER, 0).await;
         sleep(OBSERVATION_PERIOD * 2).await;
@@ -1034,7 +1267,7 @@ fn stays_unconfirmed_after_reboot_until_it_has_map() {
 
 #[test]
 fn waits_for_partner_in_group_that_it_joined_after_its_image() {
-    Cluster::run(create_options(4), async |cluster| {
+    run_with_each_report_path(4, async |cluster| {
         let roles = create_volume_and_assign_roles(&cluster).await;
         write_block(&cluster, 0).await;
         let image = cluster.take_machine_image(&roles.joining);
@@ -1053,7 +1286,7 @@ fn waits_for_partner_in_group_that_it_joined_after_its_image() {
 
 /// Asserts that a joining node proposes its activation only after its requests of type `M` succeed.
 fn assert_activation_awaits<M: Method>() {
-    Cluster::run(create_options(4), async |cluster| {
+    run_with_each_report_path(4, async |cluster| {
         let (roles, network) = (create_volume_and_assign_roles(&cluster).await, cluster.network());
         write_block(&cluster, 0).await;
         let begin = network.wait_for_message(Message::is_request::<BeginChanges>);

@@ -4,7 +4,7 @@ use std::time::Duration;
 use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting};
 use qblock_protocol::{BlockState, GroupEntry, GroupId, Method, PAGES_PER_BLOCK};
 use qblock_sim::{Cluster, RuleAction, RuleId, wait_until};
-use qblock_store::SpaceUsage;
+use qblock_store::{DATA_FILE_NAME, SpaceUsage};
 
 pub const VOLUME: &str = "disk";
 pub const WRITER: &str = "gateway-0";
@@ -14,6 +14,8 @@ pub const GROUP_ID: GroupId = GroupId::ZERO;
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// Virtual time for which a test watches for an event that must not happen.
 pub const OBSERVATION_PERIOD: Duration = Duration::from_secs(30);
+/// The pages of two whole blocks, whose frame has no copy of them.
+pub const TWO_BLOCKS: Range<u64> = 0..2 * PAGES_PER_BLOCK as u64;
 
 /// The nodes of a default cluster, named for their roles when the third member is replaced.
 pub struct Roles {
@@ -73,6 +75,14 @@ pub fn drop_requests<M: Method>(cluster: &Cluster, receiver: &str) -> RuleId {
     cluster.network().add_rule(RuleAction::Drop, move |message| {
         message.is_request::<M>() && message.is_to(&receiver)
     })
+}
+
+/// Damages the first page of the two blocks that the node `name` wrote last, which have its highest slots.
+pub fn damage_last_blocks(cluster: &Cluster, name: &str) {
+    let page_offsets = &cluster.get_disk(name).list_nonzero_pages()[DATA_FILE_NAME];
+    for &offset_bytes in page_offsets.rchunks(PAGES_PER_BLOCK).take(2).map(|block| &block[0]) {
+        cluster.flip_bit(name, DATA_FILE_NAME, offset_bytes, 0);
+    }
 }
 
 pub fn get_group(cluster: &Cluster) -> GroupEntry {

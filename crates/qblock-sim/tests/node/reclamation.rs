@@ -1,7 +1,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_client::{ClientConfig, DifferenceBase};
 use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::{BLOCK_BYTES, BLOCKS_PER_STRIPE};
 use qblock_sim::Cluster;
 use tokio::time::sleep;
 
@@ -136,5 +138,43 @@ fn examines_as_many_layers_per_request_with_40_rotated_snapshots_as_with_2() {
             examined_counts[0] > 0 && examined_counts[1] <= examined_counts[0] * 3 / 2,
             "{examined_counts:?}"
         );
+    });
+}
+
+/// Each cycle is that of a mirror: a change, a snapshot, their listing, and the deletion of the base.
+#[test]
+fn scans_only_changed_stripes_for_increment_and_deletion_of_its_base() {
+    const BLOCK_COUNT: u32 = 320;
+    Cluster::run(create_options(2 * BLOCK_COUNT, 2), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        create_snapshot(&cluster, "empty").await;
+        write_blocks(&cluster, 0..BLOCK_COUNT.into()).await;
+        create_snapshot(&cluster, "0").await;
+        delete_snapshot(&cluster, "empty").await;
+        wait_for_slot_count(&cluster, BLOCK_COUNT).await;
+        let count_entries = || sum_counter(&cluster, |counters| counters.scanned_entry_count);
+
+        for (base_name, name, block_index) in [("0", "1", 5), ("1", "2", 100), ("2", "3", 5)] {
+            let initial_count = count_entries();
+            write_blocks(&cluster, [block_index]).await;
+            create_snapshot(&cluster, name).await;
+            let client = cluster.connect_client("rack-0", ClientConfig::default());
+            let snapshot = client.open_volume(&format!("{VOLUME}@{name}")).await.unwrap();
+            let entry = cluster.borrow_state().find_volume(VOLUME).unwrap().clone();
+            let [base_id, layer_id] =
+                [base_name, name].map(|it| entry.find_snapshot(it).unwrap().layer_id);
+            let (base, range) = (DifferenceBase::Snapshot(base_id), 0..entry.size_bytes);
+            let listing = client.list_differences(entry.volume_id, layer_id, base, range).await;
+            snapshot.close().await;
+            delete_snapshot(&cluster, base_name).await;
+            wait_for_slot_count(&cluster, BLOCK_COUNT).await;
+
+            let offset = block_index * BLOCK_BYTES as u64;
+            let changed_range = offset..offset + BLOCK_BYTES as u64;
+            assert_eq!(listing.unwrap(), (vec![changed_range], entry.size_bytes));
+            // Each node reads one stripe, with the block's two layers, for the listing and for the sweep.
+            let expected_count = 3 * 2 * (BLOCKS_PER_STRIPE as u64 + 1);
+            assert_eq!(count_entries() - initial_count, expected_count, "name={name}");
+        }
     });
 }

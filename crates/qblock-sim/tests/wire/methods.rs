@@ -69,7 +69,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, ReportClaims, AttachWriter, PollSession,
         Detach, RenewAttachment, DeclineRelease, FenceSilentHolder, ReportConnections, RenewSession,
-        PrepareRebuild, RestoreState, RemoveController, BeginRebuild;
+        PrepareRebuild, RestoreState, RemoveController, BeginRebuild, DeferSeal;
     upgrade: GetUpgradeStatus, FinalizeUpgrade;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows, CountFreeRows;
@@ -77,7 +77,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
     change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
-    change: ListDifferentEntries;
+    change: ListDifferentEntries, VoteOnAborts;
     position: StorePositions, ReportPosition, ConfirmStart, FetchPosition;
     position: StoreOnLeader, RecordPosition, CheckReboot, StoreOnWitnesses, ForwardPositions;
     relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;

@@ -1,4 +1,5 @@
 //! Makes blocks durable in free slots before their records exist, so that no frame waits for them.
+//! Also writes the blocks of which a durable frame has a copy.
 
 use std::mem;
 use std::rc::Rc;
@@ -11,6 +12,7 @@ use smallvec::SmallVec;
 
 use super::Engine;
 use super::files::count_extent_bytes;
+use super::first_writes::SLOTS_PER_FIRST_WRITE;
 use super::log_writer::MAX_WRITES_PER_FRAME;
 use crate::StoreFailed;
 use crate::format::SlotIndex;
@@ -79,12 +81,24 @@ impl Engine {
             self.files.collect_extents(*slot_index, block, &mut extents);
         }
         self.state.borrow_mut().counters.block_written_bytes += count_extent_bytes(&extents) as u64;
-        let result = self.files.data.write_durably(extents, MAX_WRITES_PER_BATCH).await;
+        let first_write_count = self.record_first_writes(blocks.iter().map(|block| block.0));
+        let result = if first_write_count > SLOTS_PER_FIRST_WRITE {
+            self.files.write_short_runs(extents).await
+        } else {
+            self.files.data.write_durably(extents, MAX_WRITES_PER_BATCH).await
+        };
         self.check_io("block write", result)?;
-        let slots = &mut self.state.borrow_mut().slots;
-        if blocks.iter().filter(|(slot_index, _)| slots.complete_block_write(*slot_index)).count()
-            > 0
-        {
+        let state = &mut *self.state.borrow_mut();
+        let mut has_progress = false;
+        for (slot_index, _) in blocks {
+            if state.log.complete_copied_block(slot_index) {
+                self.signals.log_writer.notify_one();
+                has_progress = true;
+            } else {
+                has_progress |= state.slots.complete_block_write(slot_index);
+            }
+        }
+        if has_progress {
             self.signals.progress.notify_waiters();
         }
         Ok(())

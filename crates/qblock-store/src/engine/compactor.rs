@@ -129,7 +129,7 @@ impl Engine {
         for PatchWrite { slot_index, pages, .. } in writes {
             self.files.collect_extents(*slot_index, pages, &mut extents);
         }
-        self.write_in_batches(group_adjacent_extents(&mut extents), async |run| {
+        self.write_in_batches(group_adjacent_extents(&mut extents), true, async |run| {
             let write = self.files.data.write_run(run, Durability::Volatile);
             self.check_io("patch write", write.await)
         })
@@ -140,14 +140,18 @@ impl Engine {
     }
 
     /// Starts a batch only after the previous one has ended. Its writes then share a system call,
-    /// and the disk queue drains between batches.
+    /// and the disk queue drains between batches. If `is_deferrable`, a batch waits for a congested disk.
     async fn write_in_batches<T>(
         &self,
         items: impl IntoIterator<Item = T>,
+        is_deferrable: bool,
         write_item: impl AsyncFn(T) -> Result<(), StoreFailed>,
     ) -> Result<(), StoreFailed> {
         let mut writes = items.into_iter().map(|item| write_item(item)).peekable();
         while writes.peek().is_some() {
+            if is_deferrable {
+                self.wait_until(|state| !state.should_defer_write_back(Instant::now())).await?;
+            }
             let write_count = self.state().compute_batch_writes();
             try_join_all(writes.by_ref().take(write_count)).await?;
         }
@@ -189,7 +193,7 @@ impl Engine {
             let rows = writes.iter().flat_map(|write| &write.rows);
             let sequence = rows.map(|(_, row)| row.sequence).max().unwrap_or_default();
             self.wait_until_proven(sequence).await?;
-            self.write_in_batches(&writes, async |write| self.write_table_page(write).await)
+            self.write_in_batches(&writes, false, async |write| self.write_table_page(write).await)
                 .await?;
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use qblock_disk::{AlignedBuffer, Durability, build_write_data, is_medium_error};
+use qblock_disk::{AlignedBuffer, Durability, is_medium_error};
 use qblock_protocol::{BLOCK_BYTES, BlockKey, PAGE_BYTES, PageMask, Pages};
 
 use super::store_file::StoreFile;
@@ -106,15 +106,6 @@ impl Files {
             buffer[(page_index - range.start) * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(&page);
         }
         Ok(buffer)
-    }
-
-    /// Writes zeros to the start of `range` in the data file, and removes that part from `range`.
-    pub async fn write_zeros(&self, range: &mut Range<u64>) -> io::Result<()> {
-        let length_bytes = (range.end - range.start).min(MAX_TRANSFER_BYTES as u64);
-        let zeros = build_write_data(length_bytes as usize, |data| data.fill(0));
-        self.data.write(range.start, zeros, Durability::Volatile).await?;
-        range.start += length_bytes;
-        Ok(())
     }
 
     /// Extends the table with free rows. `row_indexes` covers whole pages.

@@ -5,9 +5,11 @@ use std::rc::Rc;
 use std::{io, mem};
 
 use futures::StreamExt;
+use futures::future::try_join;
 use futures::stream::FuturesOrdered;
 use qblock_disk::AlignedBuffer;
 use qblock_protocol::{PAGE_BYTES, guard};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use super::Engine;
@@ -43,7 +45,12 @@ impl Engine {
                     let state = &mut *self.state.borrow_mut();
                     state.log.complete_frame(header, &attachments, Instant::now());
                     state.slots.free_released_slots(&state.log);
+                    // In this order, the votes are sent before the block's write is submitted.
                     self.signals.progress.notify_waiters();
+                    if let Some(block) = attachments.copied_block {
+                        state.slots.queued_blocks.push(block);
+                        self.signals.block_writer.notify_one();
+                    }
                 }
                 () = &mut lazy_sync_timer, if timed_sequence.is_some() => {
                     timed_sequence = None;
@@ -80,13 +87,16 @@ impl Engine {
             }
         }
         // Recovery can then treat a checksum mismatch in them as damage.
-        if !attachments.are_copied && guard!("R17.frame-awaits-payload") {
+        if !extents.is_empty() && guard!("R17.frame-awaits-payload") {
             self.files.data.write_durably(mem::take(&mut extents), MAX_WRITES_PER_FRAME).await?;
         }
         extents.extend(frame_extents);
-        let path_check = self.disk.check_paths();
-        self.files.data.write_durably(extents, MAX_WRITES_PER_FRAME).await?;
-        path_check.await?;
+        let path_check = async {
+            // The frame is submitted first, so that the check overlaps its write.
+            yield_now().await;
+            self.disk.check_paths().await
+        };
+        try_join(self.files.data.write_durably(extents, MAX_WRITES_PER_FRAME), path_check).await?;
         Ok((header, attachments))
     }
 }

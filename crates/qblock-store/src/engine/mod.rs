@@ -4,6 +4,7 @@ mod block_writer;
 mod compactor;
 mod file_lengths;
 mod files;
+mod first_writes;
 mod log_verifier;
 mod log_writer;
 mod migration;
@@ -86,6 +87,10 @@ pub(crate) struct Engine {
     next_log_verification_time: Mutex<Option<Instant>>,
     /// Index of the table page at which the verification of rows continues.
     pub table_cursor: Cell<u32>,
+    /// The block writer has not written this slot or a higher one.
+    first_unwritten_slot: Cell<SlotIndex>,
+    /// The time of the data file's last extension, and the number of used slots then.
+    last_growth: Cell<Option<(Instant, u32)>>,
     signals: Signals,
 }
 
@@ -257,7 +262,7 @@ impl Engine {
         // A failed sync may have lost writes that this update would declare durable.
         self.state().log.check_failure()?;
         update(&mut superblock);
-        superblock.durable_sequence = self.state().log.get_durable_sequence();
+        superblock.durable_sequence = self.state().log.get_provable_sequence();
         self.check_io("superblock write", self.files.write_superblock(&mut superblock).await)
     }
 

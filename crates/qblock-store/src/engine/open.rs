@@ -24,7 +24,7 @@ use super::{Engine, Signals, TABLE_LOCK_COUNT};
 use crate::format::{
     DATA_FILE_NAME, DISK_FORMAT_VERSION, FIRST_FILE_AREA_INDEX, FrameBuilder, FrameHeader, Layout,
     LogBoundary, LogEntry, LogExtents, ROWS_PER_PAGE, ROWS_PER_SEGMENT, SNAPSHOT_FILE_NAMES,
-    SUPERBLOCK_OFFSETS, SnapshotLocation, Superblock, TABLE_FILE_NAME, compute_crc,
+    SUPERBLOCK_OFFSETS, SlotIndex, SnapshotLocation, Superblock, TABLE_FILE_NAME, compute_crc,
 };
 use crate::state::StateLoader;
 use crate::{LogSequence, OpenError, Recovery, RecoveryOutcome, StoreConfig, StoreFailed};
@@ -122,6 +122,8 @@ pub(crate) async fn open_engine(
         config,
         disk,
         files,
+        first_unwritten_slot: Cell::new(SlotIndex(loaded.state.slots.allocator.find_used_end())),
+        last_growth: Cell::new(None),
         state: RefCell::new(loaded.state),
         recovered_keys: BTreeSet::from_iter(log.recovered_keys).into_iter().collect(),
         superblock: Mutex::new(superblock),

@@ -21,8 +21,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const TRUNCATION_INTERVAL: Duration = Duration::from_millis(10);
 /// Limits the preallocation of a large table to 50 MiB/s.
 const PREALLOCATION_INTERVAL: Duration = Duration::from_millis(20);
-/// The zeros of a growth step end once new blocks have meanwhile taken this fraction of a step.
-const FAST_FILL_DIVISOR: u32 = 8;
 const MIN_TRUNCATION_STEP_SLOTS: u32 = 64;
 const MAX_CONCURRENT_MOVES: usize = 8;
 
@@ -51,7 +49,7 @@ impl Engine {
 
     /// Ends a refusal if the filesystem reports the space for a growth step, and also allocates it.
     async fn check_growth_refusal(&self) -> Result<(), StoreFailed> {
-        let step_bytes = u64::from(self.config.growth_step_slots) * BLOCK_BYTES as u64;
+        let step_bytes = u64::from(self.state().get_growth_step_slots()) * BLOCK_BYTES as u64;
         if self.disk.get_available_bytes().unwrap_or(0) < step_bytes {
             return Ok(());
         }
@@ -153,22 +151,7 @@ impl Engine {
 
     async fn extend_data_file(&self, old_bytes: u64, new_bytes: u64) -> io::Result<()> {
         self.files.data.allocate(old_bytes, new_bytes - old_bytes).await?;
-        // The first write to an extent makes its sync update filesystem metadata too. Writing zeros
-        // takes that cost off the write path, unless a reservation is already waiting. During an
-        // import they would halve the disk's throughput. A store that has no slots yet may stay idle.
-        let mut unwritten = old_bytes..new_bytes;
-        let is_in_use = self.state().slots.allocator.capacity() > 0;
-        let count_used_slots = || self.state().slots.allocator.used_count();
-        let max_used_slots = count_used_slots() + self.config.growth_step_slots / FAST_FILL_DIVISOR;
-        while is_in_use
-            && !unwritten.is_empty()
-            && self.state().space.awaited_slots == 0
-            && count_used_slots() <= max_used_slots
-        {
-            self.files.write_zeros(&mut unwritten).await?;
-        }
-        self.state.borrow_mut().counters.prewritten_bytes += unwritten.start - old_bytes;
-        Ok(())
+        self.prewrite_slots(old_bytes..new_bytes).await
     }
 
     async fn move_blocks_below(&self, end_slot: SlotIndex) {
@@ -240,6 +223,7 @@ impl Engine {
             let step_slots = (self.config.growth_step_slots / 4).max(MIN_TRUNCATION_STEP_SLOTS);
             let slot_count = slot_count.max(allocator.capacity().saturating_sub(step_slots));
             state.slots.allocator.set_capacity(slot_count);
+            self.first_unwritten_slot.update(|slot_index| slot_index.min(SlotIndex(slot_count)));
             slot_count
         };
         self.update_superblock(|superblock| superblock.slot_count = slot_count).await?;

@@ -116,7 +116,7 @@ pub(crate) enum LogEntry {
         first_record_index: u64,
         location: Option<SnapshotLocation>,
     },
-    /// A block that is written concurrently with this frame. Recovery writes it again unless a proof
+    /// A block that is written to its slot after this frame. Recovery writes it again unless a proof
     /// follows. Any other block is durable before the frame that refers to it is written.
     CopyBlock {
         slot_index: SlotIndex,

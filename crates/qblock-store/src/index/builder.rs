@@ -11,6 +11,7 @@ use qblock_protocol::{BlockKey, GroupId, StripeIndex, VolumeId, compute_group_id
 use rustc_hash::FxHashMap;
 
 use super::demotion_queue::QueueItem;
+use super::layer_stripes::LayerStripesBuilder;
 use super::packed::PackedEntry;
 use super::row_buffer::{LayerTable, LoadedRow, RowBuffer};
 use super::stripe_map::{StripeKey, StripeMap, to_stripe_key, to_stripe_layer_key};
@@ -131,6 +132,7 @@ impl IndexBuilder {
             duplicates.extend(buffer_duplicates);
         }
         let mut stripes = FxHashMap::<VolumeId, Vec<StripeIndex>>::default();
+        let mut layer_stripes = LayerStripesBuilder::default();
         let group_count = index.group_count;
         let load_groups = |buffer| {
             let (maps, duplicates) =
@@ -142,7 +144,9 @@ impl IndexBuilder {
         while entry_buffers.len() > 0 {
             let batch = entry_buffers.by_ref().take(thread_count).collect();
             for (groups, buffer_duplicates) in map_in_parallel(batch, thread_count, load_groups) {
-                groups.into_iter().for_each(|group| index.add_group(group, &mut stripes));
+                for group in groups {
+                    index.add_group(group, &mut stripes, &mut layer_stripes);
+                }
                 duplicates.extend(buffer_duplicates);
             }
         }
@@ -151,6 +155,7 @@ impl IndexBuilder {
                 (volume_id, BTreeSet::from_iter(indexes))
             });
         index.stripes = sets.into_iter().collect();
+        index.layer_stripes = layer_stripes.build_sets(thread_count);
         let duplicates = Vec::from_iter(duplicates.iter().map(|packed| {
             let entry = index.packer.unpack_entry(packed);
             index.packer.remove_extension(entry.row_index);
@@ -233,11 +238,12 @@ impl Index {
         self.cached_copies.insert(volume_id, map);
     }
 
-    /// Also appends the group's stripes to `stripes`.
+    /// Also appends the group's stripes to `stripes` and `layer_stripes`.
     fn add_group(
         &mut self,
         group: LoadedGroup,
         stripes: &mut FxHashMap<VolumeId, Vec<StripeIndex>>,
+        layer_stripes: &mut LayerStripesBuilder,
     ) {
         let (LoadedGroup { group_id, map, sums, listed }, zero) = (group, Contribution::default());
         for (key, packed) in listed {
@@ -248,7 +254,10 @@ impl Index {
         for layers in sums.chunk_by(|left, right| to_stripe_key(left.0) == to_stripe_key(right.0)) {
             let (volume_id, stripe_index) = to_stripe_key(layers[0].0);
             stripes.entry(volume_id).or_default().push(stripe_index);
-            layers.iter().for_each(|&(key, sum)| self.update_totals(group_id, key, zero, sum));
+            for &(key, sum) in layers {
+                self.update_totals(group_id, key, zero, sum);
+                layer_stripes.add_stripe(to_stripe_layer_key(key));
+            }
         }
         self.groups.insert(group_id, map);
     }

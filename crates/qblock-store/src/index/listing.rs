@@ -75,6 +75,14 @@ impl Index {
                     .map(|&stripe_index| (volume_id, stripe_index));
                 self.list_stripe_entries(stripes, after, limit)
             }
+            Scope::LayerStripes(volume_id, ref layer_ranges, ref range) => {
+                let (_, first_index) = start.max((volume_id, range.start));
+                let stripes =
+                    (self.layer_stripes.iter_stripes(volume_id, layer_ranges, first_index))
+                        .take_while(|&stripe_index| stripe_index < range.end)
+                        .map(|stripe_index| (volume_id, stripe_index));
+                self.list_stripe_entries(stripes, after, limit)
+            }
         }
     }
 

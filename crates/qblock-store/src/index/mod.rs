@@ -3,6 +3,7 @@
 mod builder;
 mod demotion_queue;
 mod entry;
+mod layer_stripes;
 mod listing;
 mod packed;
 mod pool_slots;
@@ -23,6 +24,7 @@ use crate::format::{RowDigest, RowHeader, RowIndex};
 pub(crate) use builder::{IndexBuilder, PackedRow};
 use demotion_queue::{DemotionQueue, QueueItem};
 pub(crate) use entry::Entry;
+use layer_stripes::LayerStripes;
 use packed::{EntryPacker, PackedEntry};
 use pool_slots::PoolSlots;
 use stripe_map::{StripeLayerKey, StripeMap, to_stripe_key, to_stripe_layer_key};
@@ -61,6 +63,7 @@ pub(crate) struct Index {
     packer: EntryPacker,
     /// The stripes of all groups, for each volume that has entries.
     stripes: BTreeMap<VolumeId, BTreeSet<StripeIndex>>,
+    layer_stripes: LayerStripes,
     pending_keys: BTreeSet<(GroupId, BlockKey)>,
     /// Pending keys whose commit frees the slot of a lower layer.
     layer_overwrites: BTreeSet<BlockKey>,
@@ -172,7 +175,7 @@ impl Index {
                 queue.renew_cached_copy(new.get_row_index());
                 lacks_item |= map.insert(key, new);
             }
-            None => map.remove(key),
+            None => _ = map.remove(key),
         }
         if map.is_empty() {
             self.cached_copies.remove(&key.volume_id);
@@ -198,12 +201,15 @@ impl Index {
         if self.groups.entry(group_id).or_default().insert(key, new) {
             let (volume_id, stripe_index) = to_stripe_key(key);
             self.stripes.entry(volume_id).or_default().insert(stripe_index);
+            self.layer_stripes.insert_stripe(to_stripe_layer_key(key));
         }
     }
 
     fn remove_entry(&mut self, group_id: GroupId, key: BlockKey) {
         let map = self.groups.get_mut(&group_id).expect("the group has an entry");
-        map.remove(key);
+        if map.remove(key) {
+            self.layer_stripes.remove_stripe(to_stripe_layer_key(key));
+        }
         let stripe_key @ (volume_id, stripe_index) = to_stripe_key(key);
         if map.iter_stripes(stripe_key).next() != Some(stripe_key) {
             let stripes = self.stripes.get_mut(&volume_id).expect("the volume has an entry");

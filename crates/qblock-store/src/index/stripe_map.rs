@@ -52,16 +52,14 @@ impl StripeMap {
         is_first
     }
 
-    pub fn remove(&mut self, key: BlockKey) {
+    /// Returns whether the entry was the last in its layer of the stripe.
+    pub fn remove(&mut self, key: BlockKey) -> bool {
         let layer_key = to_stripe_layer_key(key);
         let entries = self.0.get_mut(&layer_key).expect("the key has an entry");
         let mut remaining = mem::take(entries).into_vec();
         remaining.remove(search_block(&remaining, key).expect("the key has an entry"));
-        if remaining.is_empty() {
-            self.0.remove(&layer_key);
-        } else {
-            *entries = remaining.into();
-        }
+        *entries = remaining.into();
+        entries.is_empty() && self.0.remove(&layer_key).is_some()
     }
 
     /// Iterates in the order of volume, stripe, layer and block.

@@ -12,9 +12,6 @@ const CHUNK_BITS: u32 = CHUNK_WORDS as u32 * WORD_BITS;
 const MAX_SEARCHED_CHUNKS: usize = 4;
 /// Indexes below the capacity that a search for a high run examines.
 const MAX_HIGH_INDEXES: u32 = 1 << 16;
-/// A run starts at most this far above the number of used indexes, so that the high ones stay
-/// consecutive for the log.
-const MAX_RUN_DISTANCE: u32 = 32;
 
 #[derive(Default)]
 pub(crate) struct Allocator {
@@ -129,24 +126,35 @@ impl Allocator {
         (index < self.capacity).then_some(index)
     }
 
-    /// Returns `length` consecutive free indexes, if a bounded next-fit search finds them.
-    pub fn find_free_run(&mut self, length: u32) -> Option<Range<u32>> {
-        let end = self.capacity.min(self.used_count + MAX_RUN_DISTANCE);
-        let (later, earlier) = (
-            self.open_chunks
-                .range(self.search_chunk..)
-                .take_while(|&index| index * CHUNK_BITS < end),
-            self.open_chunks.range(..self.search_chunk),
-        );
-        let mut word_indexes = (later.chain(earlier).take(MAX_SEARCHED_CHUNKS))
+    /// Returns `length` consecutive free indexes, or else the longest such run, that a bounded next-fit
+    /// search finds. The run ends at most `max_distance` above the number of used indexes.
+    pub fn find_free_run(&mut self, length: u32, max_distance: u32) -> Range<u32> {
+        let end = self.capacity.min(self.used_count + max_distance);
+        let chunk_end = end.div_ceil(CHUNK_BITS);
+        let first_chunk = self.search_chunk.min(chunk_end);
+        let (later, earlier) =
+            (self.open_chunks.range(first_chunk..chunk_end), self.open_chunks.range(..first_chunk));
+        let word_indexes = (later.chain(earlier).take(MAX_SEARCHED_CHUNKS))
             .flat_map(|&chunk_index| (chunk_index as usize * CHUNK_WORDS..).take(CHUNK_WORDS));
-        word_indexes.find_map(|word_index| {
+        let mut longest = 0..0;
+        for word_index in word_indexes {
+            if longest.len() as u32 == length {
+                break;
+            }
             self.search_chunk = (word_index / CHUNK_WORDS) as u32;
-            let free_bits = !self.words[word_index];
-            let start_bits = (1..length).fold(free_bits, |bits, _| bits & bits >> 1);
-            let start = word_index as u32 * WORD_BITS + start_bits.trailing_zeros();
-            (start_bits != 0 && start + length <= end).then_some(start..start + length)
-        })
+            let word_start = word_index as u32 * WORD_BITS;
+            let excluded_bits = u64::MAX.unbounded_shl(end.saturating_sub(word_start));
+            // Has a bit for each index at which `run_length` free ones start.
+            let (mut start_bits, mut run_length) = (!(self.words[word_index] | excluded_bits), 1);
+            while start_bits != 0 && run_length <= length {
+                if run_length > longest.len() as u32 {
+                    let start = word_start + start_bits.trailing_zeros();
+                    longest = start..start + run_length;
+                }
+                (start_bits, run_length) = (start_bits & start_bits >> 1, run_length + 1);
+            }
+        }
+        longest
     }
 
     pub fn allocate(&mut self) -> Option<u32> {
@@ -208,15 +216,16 @@ mod tests {
     }
 
     #[test]
-    fn finds_only_runs_that_are_free_and_below_capacity() {
+    fn finds_first_whole_run_or_longest_one_below_capacity_and_max_distance() {
         let mut allocator = Allocator::new(70);
         for index in (0..66).filter(|index| ![1, 2, 10, 11, 12].contains(index)) {
             allocator.mark_used(index);
         }
 
-        let runs = [3, 4, 5].map(|length| allocator.find_free_run(length));
+        let runs = [(3, 32), (4, 32), (5, 32), (5, 7)]
+            .map(|(length, max_distance)| allocator.find_free_run(length, max_distance));
 
-        assert_eq!(runs, [Some(10..13), Some(66..70), None]);
+        assert_eq!(runs, [10..13, 66..70, 66..70, 10..13]);
     }
 
     #[test]
@@ -225,7 +234,9 @@ mod tests {
         (3000..4000).for_each(|index| allocator.lend(index));
 
         // One index of each run stays in use, as after overwrites of the others.
-        while let Some(run) = allocator.find_free_run(2) {
+        while let run = allocator.find_free_run(2, 32)
+            && run.len() == 2
+        {
             allocator.mark_used(run.start + 1);
         }
 

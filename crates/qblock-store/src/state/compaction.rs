@@ -3,8 +3,9 @@
 //! Only what depends on that part is written. A page that is patched again in the meantime depends
 //! on the newer patch, so a frequently written page never reaches its slot.
 
-use qblock_protocol::{PAGE_BYTES, PAGES_PER_BLOCK, PageMask, Pages};
+use qblock_protocol::{PAGE_BYTES, PAGES_PER_BLOCK, PageMask, Pages, guard};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use super::overlay::ResidentEntry;
 use super::{State, estimate_log_bytes};
@@ -18,6 +19,7 @@ const PASSES_PER_CYCLE: u64 = 32;
 const FREE_PASS_COUNT: u64 = 3;
 const MIN_BATCH_WRITES: usize = 2;
 const MAX_BATCH_WRITES: usize = 96;
+const MIN_HEADROOM_FOR_DEFERRAL: f64 = 0.45;
 /// A table page with fewer dirty rows is not worth a write while they can be logged again.
 const MIN_DIRTY_ROWS_PER_WRITE: usize = ROWS_PER_PAGE as usize / 2;
 const MAX_ROW_ENTRY_BYTES: u64 = 256;
@@ -48,19 +50,30 @@ impl State {
             || self.log.get_tail().position < self.min_tail_position
     }
 
-    /// Returns how many writes compaction starts together. They delay the frames behind them in the
-    /// disk queue, so their number rises only as mutations come close to waiting.
-    pub fn compute_batch_writes(&self) -> usize {
+    /// Returns 1 when compaction becomes due, and 0 when no mutation fits.
+    fn compute_headroom(&self) -> f64 {
         let row_budget = self.get_dirty_row_budget();
         let spare_rows = (4 * row_budget).saturating_sub(self.log.overlay.rows.len());
-        // 1 when compaction becomes due, and 0 when no mutation fits.
-        let headroom = f64::min(
+        f64::min(
             self.log.count_available_bytes() as f64 / self.get_free_space_target() as f64,
             spare_rows as f64 / (2 * row_budget) as f64,
         )
-        .min(self.compute_slot_headroom());
-        let write_count = MIN_BATCH_WRITES as f64 / headroom.powi(2);
+        .min(self.compute_slot_headroom())
+    }
+
+    /// Returns how many writes compaction starts together. They delay the frames behind them in the
+    /// disk queue, so their number rises only as mutations come close to waiting.
+    pub fn compute_batch_writes(&self) -> usize {
+        let write_count = MIN_BATCH_WRITES as f64 / self.compute_headroom().powi(2);
         (write_count as usize).clamp(MIN_BATCH_WRITES, MAX_BATCH_WRITES)
+    }
+
+    /// Returns whether the next writes of patches wait for the next frame to complete. The log's free
+    /// space then absorbs a short congestion of the disk; see `journal/deferred-write-back.md`.
+    pub fn should_defer_write_back(&self, now: Instant) -> bool {
+        guard!("flow.write-back-awaits-slow-frame")
+            && self.log.is_disk_congested(now)
+            && self.compute_headroom() >= MIN_HEADROOM_FOR_DEFERRAL
     }
 
     /// Returns whether a step may append `required_bytes`. If not, compaction is due.

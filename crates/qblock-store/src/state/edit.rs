@@ -57,10 +57,8 @@ impl State {
     /// Queues the writes of `blocks`, for each of which the caller has reserved a slot, and returns
     /// their slots.
     pub fn start_block_writes(&mut self, blocks: &[&Pages]) -> SmallVec<[SlotIndex; 4]> {
-        if blocks.len() > 1 && !self.is_above_quota() {
-            self.slots.prefer_consecutive_slots(blocks.len() as u32);
-        }
-        blocks.iter().map_while(|block| self.slots.queue_block_write(block)).collect()
+        let max_distance = (!self.is_above_quota()).then(|| self.get_max_run_distance());
+        self.slots.queue_block_writes(blocks, max_distance)
     }
 
     pub fn should_copy_block(&self) -> bool {

@@ -24,6 +24,13 @@ impl State {
             .max(share_slots.min(free_slots))
     }
 
+    /// Returns the slots that admitted writes can take once new blocks are refused.
+    pub fn count_admitted_write_reserve(&self) -> u32 {
+        self.get_slot_limit(SpaceClass::AdmittedWrite).saturating_sub(
+            self.get_slot_limit(SpaceClass::NewBlock) + self.count_excess_retained_slots(),
+        )
+    }
+
     /// Returns the slots that can be retained without taking any from another class.
     pub fn count_write_back_reserve(&self) -> u32 {
         self.get_share_slots(self.get_capacity_slots()).saturating_sub(1)

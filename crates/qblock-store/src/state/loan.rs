@@ -18,6 +18,8 @@ const MAX_RETENTION: Duration = Duration::from_secs(30);
 const LOAN_COUNT: u32 = 12;
 /// The blocks of one stripe, which one step can store.
 const MIN_FREE_SLOTS: u32 = 16;
+/// Bounds of the distance above the number of used slots within which a large write takes consecutive ones.
+const RUN_DISTANCES: (u32, u32) = (32, 1024);
 
 #[derive(Default)]
 pub(crate) struct Loan {
@@ -41,6 +43,12 @@ impl State {
 
     pub fn end_loan(&mut self) {
         self.loan.is_ending = self.slots.allocator.lent_count() > 0;
+    }
+
+    /// Large writes fragment the slots within this distance, so it excludes those that a loan may need.
+    pub(super) fn get_max_run_distance(&self) -> u32 {
+        let needed_slots = self.slots.allocator.used_count() + self.config.max_borrowed_slots;
+        self.space.quota_slots.saturating_sub(needed_slots).clamp(RUN_DISTANCES.0, RUN_DISTANCES.1)
     }
 
     /// Returns the number of slots that the log must return.
@@ -97,10 +105,11 @@ impl State {
         if !should_grow {
             return None;
         }
-        let kept_slots = 2 * self.get_min_free_slots();
+        let (kept_slots, run_distance) =
+            (2 * self.get_min_free_slots(), self.get_max_run_distance());
         let allocator = &mut self.slots.allocator;
         // The data file grows ahead of the next loan, if the quota permits.
-        let needed_slots = 2 * slot_counts.end + kept_slots;
+        let needed_slots = 2 * slot_counts.end + kept_slots.max(run_distance);
         if allocator.count_unlent_free() < needed_slots {
             self.space.awaited_slots =
                 self.space.awaited_slots.max(allocator.lent_count() + needed_slots);

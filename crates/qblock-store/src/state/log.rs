@@ -21,8 +21,12 @@ use crate::{LogSequence, StoreFailed, WriteError};
 pub(crate) const MAX_CONCURRENT_FRAMES: usize = 4;
 /// A frame does not overlap one that started less than this before. Each costs a write and a flush.
 const MIN_OVERLAP_DELAY: Duration = Duration::from_micros(500);
-/// A disk on which a frame takes less syncs a second time sooner than it stores a block's copy.
-const MIN_FRAME_DURATION_FOR_COPY: Duration = Duration::from_micros(500);
+/// Copied blocks whose write to their slot can be outstanding. Each of them delays proofs.
+const MAX_UNWRITTEN_COPIES: usize = 2;
+/// Time constant of the mean duration of a frame, in frames.
+const MEAN_FRAME_COUNT: u32 = 256;
+/// A frame that takes this multiple of the mean shows that the disk has a queue.
+const CONGESTION_FACTOR: f64 = 1.3;
 /// Log space that mutations leave for padding and for the proofs of the last frames, of a
 /// compaction and of a recovery.
 const SLACK_BYTES: u64 = ((MAX_CONCURRENT_FRAMES + 8) * PAGE_BYTES) as u64;
@@ -44,8 +48,8 @@ pub(crate) struct Attachments {
     block_bytes: usize,
     /// Area index and contents of a journal snapshot.
     pub snapshot: Option<(u8, Bytes)>,
-    /// Whether the frame has a copy of all this data. If not, it is written once they are durable.
-    pub are_copied: bool,
+    /// The block of which the frame has a copy. It is written after the frame, and the rest before.
+    pub copied_block: Option<(SlotIndex, Pages)>,
 }
 
 pub(crate) struct SealedFrame {
@@ -78,13 +82,16 @@ pub(crate) struct Log {
     boundaries: VecDeque<LogBoundary>,
     open_frame: FrameBuilder,
     pub open_attachments: Attachments,
-    /// Blocks of the open frame and of frames in flight, from which reads are served.
+    /// Attached blocks that are not durable in their slots, from which reads are served.
     pub unwritten_blocks: FxHashMap<SlotIndex, Pages>,
     /// The slots that recovery would write again from their copy, with the sequence of that entry.
     unproven_copies: VecDeque<(LogSequence, SlotIndex)>,
+    /// Those of them that are not durable yet, with the last sequence before the copy's frame.
+    unwritten_copies: VecDeque<(LogSequence, SlotIndex)>,
     /// Of the frames in flight, oldest first.
     seal_times: VecDeque<Instant>,
     last_frame_duration: Duration,
+    mean_frame_duration: Duration,
     last_sequence: LogSequence,
     reportable_sequence: LogSequence,
     /// Last reportable mutation of each block, until it is durable.
@@ -115,8 +122,10 @@ impl Log {
             open_attachments: Attachments::default(),
             unwritten_blocks: FxHashMap::default(),
             unproven_copies: VecDeque::new(),
+            unwritten_copies: VecDeque::new(),
             seal_times: VecDeque::new(),
             last_frame_duration: Duration::ZERO,
+            mean_frame_duration: Duration::ZERO,
             last_sequence: sequence,
             reportable_sequence: sequence,
             block_sequences: FxHashMap::default(),
@@ -156,6 +165,12 @@ impl Log {
         self.proof.completed
     }
 
+    /// Returns the sequence up to which the frames are durable, and the slots of their copies too.
+    pub fn get_provable_sequence(&self) -> LogSequence {
+        (self.unwritten_copies.front().filter(|_| guard!("R17.proof-awaits-copied-block")))
+            .map_or(self.durability.completed, |copy| copy.0.min(self.durability.completed))
+    }
+
     pub fn get_block_sequence(&self, key: BlockKey) -> LogSequence {
         let sequence = self.block_sequences.get(&(key.volume_id, key.block_index));
         sequence.copied().unwrap_or(self.durability.completed)
@@ -185,9 +200,11 @@ impl Log {
         self.boundaries.get(index).copied().unwrap_or(self.get_head())
     }
 
-    /// Returns whether no frame before `boundary` is in flight.
+    /// Returns whether the frames before `boundary` are durable, and the slots of their copies too.
     pub fn is_written_before(&self, boundary: LogBoundary) -> bool {
         self.get_written_position() >= boundary.position
+            && (self.get_provable_sequence() >= boundary.sequence
+                || !guard!("R17.truncation-awaits-copied-block"))
     }
 
     /// Returns the start of the first frame that is open or in flight.
@@ -280,10 +297,13 @@ impl Log {
         self.unwritten_blocks.insert(slot_index, block.clone());
     }
 
-    /// Returns whether the open frame would hold a copy of a block that is attached now, and that is
-    /// faster than a sync of the block before the frame.
+    /// Returns whether the open frame would hold a copy of a block that is attached now.
     pub fn should_copy_block(&self) -> bool {
-        self.unwritten_blocks.is_empty() && self.last_frame_duration >= MIN_FRAME_DURATION_FOR_COPY
+        self.count_uncopied_blocks() == 0 && self.unwritten_copies.len() < MAX_UNWRITTEN_COPIES
+    }
+
+    fn count_uncopied_blocks(&self) -> usize {
+        self.unwritten_blocks.len() - self.unwritten_copies.len()
     }
 
     /// Records that the entries so far must be durable before the node reports the state of `key`'s
@@ -325,7 +345,7 @@ impl Log {
             || self.open_frame.body_bytes() + self.open_attachments.block_bytes
                 >= MAX_LAZY_FRAME_BYTES
             || (self.proof.requested > self.proof.submitted
-                && self.proof.requested <= self.durability.completed);
+                && self.proof.requested <= self.get_provable_sequence());
         // A snapshot overwrites the area that is current until all earlier frames are durable.
         let can_overlap = self.open_attachments.snapshot.is_none()
             && self.seal_times.back().is_none_or(|&time| now >= time + MIN_OVERLAP_DELAY);
@@ -341,7 +361,7 @@ impl Log {
             return None;
         }
         let LogBoundary { position, open_count, .. } = self.get_head();
-        let (last_sequence, proven_sequence) = (self.last_sequence, self.durability.completed);
+        let (last_sequence, proven_sequence) = (self.last_sequence, self.get_provable_sequence());
         let header = FrameHeader {
             position,
             last_sequence,
@@ -369,19 +389,32 @@ impl Log {
     fn copy_single_block(&mut self) {
         if let Attachments { blocks, snapshot: None, .. } = &self.open_attachments
             && let [(slot_index, block)] = &blocks[..]
-            && self.unwritten_blocks.len() == 1
+            && self.count_uncopied_blocks() == 1
+            && self.unwritten_copies.len() < MAX_UNWRITTEN_COPIES
             && self.has_space(estimate_log_bytes(1, block.data().len()))
         {
             let slot_index = *slot_index;
             self.append(LogEntry::CopyBlock { slot_index, block: block.clone() });
             self.unproven_copies.push_back((self.last_sequence, slot_index));
-            self.open_attachments.are_copied = true;
+            self.unwritten_copies.push_back((self.durability.submitted, slot_index));
+            self.open_attachments.copied_block = self.open_attachments.blocks.pop();
         }
+    }
+
+    /// Returns whether a frame is in flight, and it or the last completed one is slower than usual.
+    pub fn is_disk_congested(&self, now: Instant) -> bool {
+        self.seal_times.front().is_some_and(|&seal_time| {
+            (now - seal_time).max(self.last_frame_duration)
+                > self.mean_frame_duration.mul_f64(CONGESTION_FACTOR)
+        })
     }
 
     /// Records that the oldest frame in flight is durable.
     pub fn complete_frame(&mut self, header: FrameHeader, attachments: &Attachments, now: Instant) {
         self.last_frame_duration = now - self.seal_times.pop_front().expect("a frame is in flight");
+        self.mean_frame_duration = (self.mean_frame_duration * (MEAN_FRAME_COUNT - 1)
+            + self.last_frame_duration)
+            / MEAN_FRAME_COUNT;
         self.durability.completed = header.last_sequence;
         self.proof.completed = header.proven_sequence;
         while self.unproven_copies.pop_front_if(|copy| copy.0 <= header.proven_sequence).is_some() {
@@ -392,6 +425,12 @@ impl Log {
         self.block_sequences.retain(|_, sequence| *sequence > header.last_sequence);
         // `retain` takes time in proportion to the capacity that a burst left behind.
         self.block_sequences.shrink_to(256);
+    }
+
+    /// Records that the block in `slot_index` is durable. Returns `false` if no frame has its copy.
+    pub fn complete_copied_block(&mut self, slot_index: SlotIndex) -> bool {
+        self.unwritten_copies.retain(|copy| copy.1 != slot_index);
+        self.unwritten_blocks.remove(&slot_index).is_some()
     }
 }
 

@@ -1,11 +1,11 @@
 //! The life cycle of slots: free, used, released, and free again.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::ptr;
 
 use qblock_protocol::{Pages, guard};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::{Allocator, Log};
 use crate::LogSequence;
@@ -29,13 +29,11 @@ pub(crate) struct Slots {
     /// Released slots with the sequence of their release, oldest first.
     released: VecDeque<(LogSequence, SlotIndex)>,
     pins: FxHashMap<SlotIndex, Pin>,
-    /// Slots that the next allocations take if they are still free.
-    preferred_run: Range<u32>,
     /// Blocks that were given a slot before their mutation.
     unrecorded: BTreeMap<SlotIndex, UnrecordedBlock>,
-    /// Those of them whose write has not started.
+    /// Those of them, and the copied blocks of durable frames, whose write has not started.
     pub queued_blocks: Vec<(SlotIndex, Pages)>,
-    /// Number of them that are not durable.
+    /// Number of the unrecorded blocks that are not durable.
     writing_count: usize,
 }
 
@@ -45,30 +43,40 @@ impl Slots {
             allocator,
             released: VecDeque::new(),
             pins: FxHashMap::default(),
-            preferred_run: 0..0,
             unrecorded: BTreeMap::new(),
             queued_blocks: Vec::new(),
             writing_count: 0,
         }
     }
 
-    pub(super) fn prefer_consecutive_slots(&mut self, slot_count: u32) {
-        self.preferred_run = self.allocator.find_free_run(slot_count).unwrap_or_default();
-    }
-
     pub(super) fn allocate_slot(&mut self) -> Option<SlotIndex> {
-        let preferred = self.preferred_run.find(|&index| self.allocator.mark_used(index));
-        preferred.or_else(|| self.allocator.allocate()).map(SlotIndex)
+        self.allocator.allocate().map(SlotIndex)
     }
 
-    /// Queues the write of `block` to a free slot, if there is one.
-    pub(super) fn queue_block_write(&mut self, block: &Pages) -> Option<SlotIndex> {
-        let slot_index = self.allocate_slot()?;
-        let unrecorded = UnrecordedBlock { block: Some(block.clone()), is_durable: false };
-        self.unrecorded.insert(slot_index, unrecorded);
-        self.queued_blocks.push((slot_index, block.clone()));
-        self.writing_count += 1;
-        Some(slot_index)
+    /// Queues the writes of `blocks` as far as slots are free, and returns their slots. It takes the
+    /// longest runs within `max_distance`, because each run is one disk request, or else the lowest slots.
+    pub(super) fn queue_block_writes(
+        &mut self,
+        blocks: &[&Pages],
+        max_distance: Option<u32>,
+    ) -> SmallVec<[SlotIndex; 4]> {
+        let mut slot_indexes = SmallVec::new();
+        while let Some(max_distance) = max_distance
+            && let remaining_count @ 2.. = blocks.len() - slot_indexes.len()
+            && let run = self.allocator.find_free_run(remaining_count as u32, max_distance)
+            && run.len() > 1
+        {
+            slot_indexes
+                .extend(run.filter(|&index| self.allocator.mark_used(index)).map(SlotIndex));
+        }
+        slot_indexes.extend((slot_indexes.len()..blocks.len()).map_while(|_| self.allocate_slot()));
+        for (&slot_index, &block) in slot_indexes.iter().zip(blocks) {
+            let unrecorded = UnrecordedBlock { block: Some(block.clone()), is_durable: false };
+            self.unrecorded.insert(slot_index, unrecorded);
+            self.queued_blocks.push((slot_index, block.clone()));
+        }
+        self.writing_count += slot_indexes.len();
+        slot_indexes
     }
 
     pub(super) fn has_block_writes(&self) -> bool {
@@ -142,5 +150,34 @@ impl Slots {
             self.allocator.free(slot_index.0);
         }
         is_free
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Allocator, Pages, Slots};
+
+    /// Returns the slots of `block_count` blocks, if 1, 3, 10 to 12 and 20 to 24 of 30 are free.
+    fn list_allocated_slots(block_count: usize, max_distance: Option<u32>) -> Vec<u32> {
+        let mut allocator = Allocator::new(30);
+        for index in (0..30).filter(|index| !matches!(index, 1 | 3 | 10..=12 | 20..=24)) {
+            allocator.mark_used(index);
+        }
+        let block = Pages::default();
+        let blocks = vec![&block; block_count];
+        let slot_indexes = Slots::new(allocator).queue_block_writes(&blocks, max_distance);
+        slot_indexes.iter().map(|slot_index| slot_index.0).collect()
+    }
+
+    #[test]
+    fn takes_longest_runs_first_if_no_run_holds_all_blocks() {
+        assert_eq!(list_allocated_slots(7, Some(32)), [20, 21, 22, 23, 24, 10, 11]);
+        assert_eq!(list_allocated_slots(11, Some(32)), [20, 21, 22, 23, 24, 10, 11, 12, 1, 3]);
+    }
+
+    #[test]
+    fn takes_lowest_slots_for_single_block_and_without_max_distance() {
+        assert_eq!(list_allocated_slots(1, Some(32)), [1]);
+        assert_eq!(list_allocated_slots(3, None), [1, 3, 10]);
     }
 }

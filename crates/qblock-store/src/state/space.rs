@@ -15,6 +15,8 @@ const SLOTS_PER_SHARE_SLOT: u32 = 200;
 const MAX_DEMOTION_BATCH: u32 = 256;
 /// Growth steps by which the files stay ahead of their use.
 pub(super) const HEADROOM_STEPS: u32 = 2;
+/// Within its configured bounds, a growth step is this fraction of the used slots.
+const USED_SLOTS_PER_STEP_SLOT: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Space {
@@ -209,7 +211,7 @@ impl State {
 
     pub fn plan_growth(&self) -> Option<Growth> {
         let (step_slots, file_slots) =
-            (self.config.growth_step_slots, self.slots.allocator.capacity());
+            (self.get_growth_step_slots(), self.slots.allocator.capacity());
         let demanded_slots = self.slots.allocator.used_count()
             + self.count_reserved_slots()
             + self.count_excess_retained_slots()
@@ -231,6 +233,13 @@ impl State {
         }
         let row_count = self.plan_table_growth(self.count_preallocated_rows())?;
         Some(Growth::TablePreallocation { row_count })
+    }
+
+    /// A step takes several syncs in sequence, so its size limits the rate at which a node can fill.
+    pub fn get_growth_step_slots(&self) -> u32 {
+        (self.slots.allocator.used_count() / USED_SLOTS_PER_STEP_SLOT)
+            .min(self.config.max_growth_step_slots)
+            .max(self.config.growth_step_slots)
     }
 
     /// Records that a file has durably grown.

@@ -37,8 +37,8 @@ impl Store {
     }
 
     /// Returns whether a single block for which a client waits should skip [`Self::write_blocks_ahead`],
-    /// because syncs are slow and no other block is being written. Its frame then holds a copy of it,
-    /// which saves a sync and doubles its bytes.
+    /// because no other block is being written. Its frame then holds a copy of it, which saves a sync
+    /// and doubles its bytes.
     pub fn should_copy_block(&self) -> bool {
         self.engine.state().should_copy_block()
     }

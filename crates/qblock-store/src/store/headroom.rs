@@ -11,6 +11,11 @@ impl Store {
         self.engine.update_state(|state| state.space.expired_slots = slot_count);
     }
 
+    /// Returns the slots that admitted writes can take once new blocks are refused.
+    pub fn count_admitted_write_reserve(&self) -> u32 {
+        self.engine.state().count_admitted_write_reserve()
+    }
+
     /// Returns the accepted versions with a payload that are not known to be replicated.
     pub fn count_unreplicated_versions(&self) -> u32 {
         self.engine.state().index.totals().unreplicated_count

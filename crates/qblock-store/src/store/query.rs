@@ -1,8 +1,6 @@
 //! Queries that the in-memory index answers. Their results may not be durable yet (R1).
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
-
 use std::ops::RangeInclusive;
 
 use qblock_protocol::{
@@ -11,7 +9,7 @@ use qblock_protocol::{
 };
 use smallvec::SmallVec;
 
-use crate::format::{PendingPayload, PendingVersion};
+use crate::format::PendingPayload;
 use crate::{DIGEST_BUCKET_COUNT, DropCandidate, EntryCounts, Scope, Store, StoreCounters};
 
 impl Store {
@@ -33,19 +31,23 @@ impl Store {
         let is_lost = |state: BlockState| {
             !state.is_committed && state.payload_status != PayloadStatus::Present
         };
-        let mut entry = self.engine.state().index.get_entry(key)?;
-        Some(entry.get_state()).filter(|&state| state.ballot == ballot && is_lost(state))?;
-        while let state = entry.get_state()
-            && is_lost(state)
-        {
-            let is_reported =
-                |pending: &Rc<PendingVersion>| pending.accepted_ballot == state.ballot;
-            let Some(index) = entry.pending.iter().position(is_reported) else {
-                return Some(BlockState::UNWRITTEN);
+        let states = self.list_accepted_states(key);
+        states.first().filter(|&&state| state.ballot == ballot && is_lost(state))?;
+        Some(states.into_iter().find(|&state| !is_lost(state)).unwrap_or(BlockState::UNWRITTEN))
+    }
+
+    /// Returns the key's state, followed by each state that it would report without the preceding ones.
+    pub fn list_accepted_states(&self, key: BlockKey) -> Vec<BlockState> {
+        let Some(mut entry) = self.engine.state().index.get_entry(key) else { return Vec::new() };
+        let mut states = Vec::new();
+        loop {
+            let state = entry.get_state();
+            states.push(state);
+            match entry.pending.iter().position(|pending| pending.accepted_ballot == state.ballot) {
+                Some(index) => entry.pending.remove(index),
+                None => return states,
             };
-            entry.pending.remove(index);
         }
-        Some(entry.get_state())
     }
 
     /// Returns the state of every stored layer of a block, highest layer first.

@@ -8,7 +8,8 @@ use qblock_store::{Reservation, SpaceClass, WriteError};
 
 use crate::support::{
     accept_content, create_block, create_key, create_patch, create_record, create_store,
-    create_version, read_block, restart_store, run_test, write_block, write_content,
+    create_version, read_block, restart_store, run_test, wait_for_slot_writes, write_block,
+    write_content,
 };
 
 const FIRST_PAGE: PageMask = PageMask::from_index(0);
@@ -242,6 +243,7 @@ fn serves_second_read_from_memory() {
     run_test(async {
         let ((store, _disk), key) = (create_store(32).await, create_key(0));
         write_block(&store, key, 1).await.unwrap();
+        wait_for_slot_writes().await;
 
         for _ in 0..2 {
             store.read_pages(key, create_version(1), FIRST_PAGE).await.unwrap();

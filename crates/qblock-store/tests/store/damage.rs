@@ -17,7 +17,8 @@ use tokio::time::sleep;
 use crate::support::{
     accept_content, cache_block, create_block, create_config, create_key, create_patch,
     create_record, create_store, create_version, list_all_entries, open_store, read_block,
-    restart_store, run_seeded_test, run_test, wait_until, write_block, write_content,
+    restart_store, run_seeded_test, run_test, wait_for_slot_writes, wait_until, write_block,
+    write_content,
 };
 use crate::workload::Workload;
 
@@ -79,6 +80,7 @@ fn flags_damaged_payload_and_refills_it_by_install() {
     run_test(async {
         let ((store, disk), key) = (create_store(32).await, create_key(0));
         write_block(&store, key, 1).await.unwrap();
+        wait_for_slot_writes().await;
         flip_last_payload_bit(&disk);
 
         let result = store.read_block_uncached(key, create_version(1)).await;

@@ -11,7 +11,8 @@ use tokio::time::sleep;
 
 use crate::support::{
     accept_content, create_block, create_config, create_key, create_patch, create_record,
-    create_store, create_version, open_store, read_block, restart_store, run_test, write_block,
+    create_store, create_version, open_store, read_block, restart_store, run_test,
+    wait_for_slot_writes, write_block,
 };
 
 const SECTOR_BYTES: usize = 512;
@@ -52,7 +53,11 @@ fn keeps_last_record_and_reports_its_damaged_payload() {
 fn restores_damaged_last_block_from_its_copy_in_log() {
     run_test(async {
         let ((store, disk), key) = (create_store(32).await, create_key(0));
+        // The superblock of a later growth step would declare the frame synced.
+        drop(store.reserve(SpaceClass::NewBlock, 8).await.unwrap());
+        sleep(Duration::from_secs(5)).await;
         accept_blocks(&store, 1).await.unwrap();
+        wait_for_slot_writes().await;
         flip_bit_in_highest_slot(&disk);
 
         let (store, _) = restart_store(store, &disk).await;
@@ -73,6 +78,7 @@ fn frees_slot_of_copied_block_only_after_proof_of_its_frame() {
         let evidence = DropEvidence::DeletedVolume(key.volume_id);
         let sequence = store.drop_copy(store.select_entry(key).unwrap(), evidence).unwrap();
         store.wait_until_durable(sequence).await.unwrap();
+        wait_for_slot_writes().await;
 
         assert_eq!(store.get_usage().unreferenced_slots, 1);
         accept_blocks(&store, 2).await.unwrap();
@@ -92,13 +98,16 @@ fn finds_no_damage_after_power_loss_at_any_step_of_block_write() {
             drop(store.reserve(SpaceClass::NewBlock, 8).await.unwrap());
             sleep(Duration::from_secs(5)).await;
             disk.crash_after_operations(seed / 2 % 2);
-            accept_blocks(&store, block_count).await.unwrap_err();
+            let is_acknowledged = accept_blocks(&store, block_count).await.is_ok();
+            wait_for_slot_writes().await;
+            assert!(disk.is_powered_off(), "seed={seed}");
 
             let (store, recovery) = restart_store(store, &disk).await;
 
             assert_eq!(recovery.outcome, RecoveryOutcome::Intact, "seed={seed}");
             for key in (0..block_count).map(create_key) {
                 let expected = store.get_state(key).map(|_| create_block(key, 1));
+                assert!(expected.is_some() || !is_acknowledged, "seed={seed}");
                 assert_eq!(read_block(&store, key, 1).await, expected, "seed={seed}");
             }
         }

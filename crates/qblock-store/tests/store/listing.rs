@@ -4,7 +4,7 @@ use qblock_protocol::{
     AttachEpoch, BlockKey, BlockState, GroupId, LayerId, Record, RecordKind, StripeIndex, Version,
     VolumeId,
 };
-use qblock_store::{Scope, Store, compute_bucket_index};
+use qblock_store::{DropEvidence, Scope, Store, compute_bucket_index};
 
 use crate::support::{
     GROUP_COUNT, accept_content, create_key, create_store, create_version, restart_store, run_test,
@@ -69,6 +69,30 @@ fn lists_each_scope_in_key_order_across_batches() {
         });
         store.set_group_surplus(group_id, true);
         verify_scope(Scope::Pending, &|key| !is_in_group(key));
+    });
+}
+
+#[test]
+fn lists_stripes_of_layers_after_drop_and_restart() {
+    run_test(async {
+        let (store, disk) = create_store(100).await;
+        let keys = [(0, 0), (16, 0), (17, 2), (32, 1), (48, 3), (49, 2), (64, 2), (80, 3), (96, 4)]
+            .map(|(index, layer)| BlockKey { layer_id: LayerId::new(layer), ..create_key(index) });
+        for key in keys {
+            accept_content(&store, key, 1, None).await.unwrap();
+        }
+        let (volume_id, layer_ids) = (keys[0].volume_id, LayerId::new(2)..=LayerId::new(3));
+        let scope =
+            Scope::LayerStripes(volume_id, vec![layer_ids], StripeIndex::ZERO..StripeIndex::MAX);
+
+        let evidence = DropEvidence::UnreachableLayer(volume_id, keys[6].layer_id);
+        store.drop_copy(store.select_entry(keys[6]).unwrap(), evidence).unwrap();
+
+        let expected = [1, 2, 4, 5, 7].map(|index| keys[index]);
+        assert_eq!(list_keys_in_batches(&store, &scope), expected);
+        accept_content(&store, keys[0], 2, None).await.unwrap();
+        let (store, _) = restart_store(store, &disk).await;
+        assert_eq!(list_keys_in_batches(&store, &scope), expected);
     });
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the store through its public API, on an in-memory disk unless a test says otherwise.
 
 mod blocks;
+mod copied_blocks;
 mod crash;
 mod damage;
 mod deleted_files;

@@ -409,3 +409,23 @@ fn compacts_log_with_pending_patches_after_mutations_have_filled_it() {
         overwrite_blocks(&store, 6, 3).await;
     });
 }
+
+#[test]
+fn grows_data_file_in_steps_that_rise_with_used_slots_up_to_their_maximum() {
+    run_test(async {
+        let config = StoreConfig { max_growth_step_slots: 16, ..create_config(400) };
+        let (store, _) = open_store(&MemoryDisk::new(1), config).await;
+        let mut lengths = Vec::new();
+
+        for block_index in 0..240 {
+            write_block(&store, create_key(block_index), 1).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+            let usage = store.get_usage();
+            lengths.push((usage.file_bytes - usage.table_bytes) / BLOCK_BYTES as u64);
+        }
+
+        lengths.dedup();
+        let steps = Vec::from_iter(lengths.windows(2).map(|pair| pair[1] - pair[0]));
+        assert!(steps.is_sorted() && steps[0] == 8 && steps.ends_with(&[16; 3]), "steps={steps:?}");
+    });
+}

@@ -50,6 +50,11 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
     }
 }
 
+/// Lets a disk with the default latency write the copied blocks to their slots. No proof follows that soon.
+pub async fn wait_for_slot_writes() {
+    sleep(Duration::from_millis(10)).await;
+}
+
 pub fn create_config(slot_count: u32) -> StoreConfig {
     StoreConfig::with_slot_count(ClusterId::new(7), GROUP_COUNT, slot_count, 1)
 }

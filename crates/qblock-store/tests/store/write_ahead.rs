@@ -60,21 +60,15 @@ fn frees_slots_of_abandoned_blocks_only_after_their_write_has_ended() {
 }
 
 #[test]
-fn recommends_copy_only_while_syncs_are_slow_and_no_block_is_being_written() {
+fn recommends_copy_only_while_no_block_is_being_written() {
     run_test(async {
         let ((store, disk), block) = (create_store(32).await, create_block(create_key(0), 1));
         let _reservation = store.reserve(SpaceClass::NewBlock, 1).await.unwrap();
-        let mut results = Vec::new();
+        disk.set_latency(LATENCY..=LATENCY);
+        assert!(store.should_copy_block());
 
-        for latency in [Duration::ZERO, LATENCY] {
-            disk.set_latency(latency..=latency);
-            sleep(Duration::from_secs(5)).await;
-            store.wait_until_durable(store.append_journal("record".into()).unwrap()).await.unwrap();
-            results.push(store.should_copy_block());
-        }
         assert!(store.write_blocks_ahead(&[&block]).now_or_never().is_none());
-        results.push(store.should_copy_block());
 
-        assert_eq!(results, [false, true, false]);
+        assert!(!store.should_copy_block());
     });
 }

@@ -2,13 +2,16 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
+use futures::FutureExt;
 use qblock_client::admin::{Admin, LossReport};
 use qblock_client::{Client, ClientConfig};
 use shell_words::quote;
 
 use super::GlobalOptions;
 
+use crate::image::run_until_terminated;
 use crate::output::{format_list, format_table, start_spinner};
+use crate::service::listen_for_termination;
 use crate::units::{format_size, parse_name};
 
 #[derive(Subcommand)]
@@ -92,14 +95,22 @@ async fn accept_losses(
          or zeros afterwards, so pass --yes to confirm",
         quote(name)
     );
-    if needs_zeros {
-        let client = Client::new(admin.cluster().clone(), ClientConfig::default());
-        let volume = client.open_volume(name).await?;
-        let result = admin.discard_candidates(name, &volume).await;
-        volume.close().await;
-        result.with_context(|| format!("cannot discard the doubtful blocks of {name:?}"))?;
+    let client = needs_zeros.then(|| Client::new(admin.cluster().clone(), ClientConfig::default()));
+    let accept_losses = async {
+        if let Some(client) = &client {
+            let volume = client.open_volume(name).await?;
+            let result = admin.discard_candidates(name, &volume).await;
+            volume.close().await;
+            result.with_context(|| format!("cannot discard the doubtful blocks of {name:?}"))?;
+        }
+        Ok(admin.accept_losses(&entry, is_forced).await?)
+    };
+    let result = run_until_terminated(listen_for_termination()?, accept_losses).await;
+    if let Some(client) = &client {
+        // A client that exits without this leaves the volume open.
+        run_until_terminated(listen_for_termination()?, client.detach_volumes().map(Ok)).await?;
     }
-    admin.accept_losses(&entry, is_forced).await?;
+    result?;
     Ok(format!("Accepted the losses of volume {name:?}. Check its filesystems."))
 }
 

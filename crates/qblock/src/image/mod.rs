@@ -53,7 +53,7 @@ async fn run_on_thread<T: Send + 'static>(
 }
 
 /// Turns `termination` into an error, so that the caller can clean up.
-async fn run_until_terminated<T>(
+pub async fn run_until_terminated<T>(
     termination: impl Future<Output = ()>,
     work: impl Future<Output = Result<T>>,
 ) -> Result<T> {

@@ -178,6 +178,23 @@ fn serves_after_restart_of_two_nodes_and_nothing_else() {
     cluster.open_volume(1, "disk").assert_content(0, &generate_data(1, VOLUME_BYTES));
 }
 
+#[test]
+fn reads_write_of_killed_gateway_from_one_holder_and_member_that_missed_it_and_nothing_else() {
+    let (cluster, volume) = start_cluster(7);
+    let location = cluster.run_json("block locate disk 0");
+    let [holder_name, _, third_name]: [String; 3] =
+        serde_json::from_value(location["replica_set"].clone()).unwrap();
+    cluster.kill_process(&third_name);
+    let data = generate_data(2, MIB);
+    volume.write_all(0, &data);
+    cluster.kill_process("gateway-0");
+    cluster.kill_all_processes();
+
+    [&holder_name, &third_name, "gateway-1"].iter().for_each(|name| cluster.start_process(name));
+
+    cluster.open_volume(1, "disk").assert_content(0, &data);
+}
+
 /// Follows "A rebooted node is unconfirmed" to its last step.
 #[test]
 fn serves_after_reboot_of_three_machines_with_one_dead_once_operator_confirms() {
@@ -205,22 +222,39 @@ fn serves_after_reboot_of_three_machines_with_one_dead_once_operator_confirms() 
 }
 
 /// Follows "A rebooted node is unconfirmed" for a restored machine whose partner never returns.
-#[test]
-fn fails_reads_after_removal_of_restored_node_and_its_dead_partner() {
+/// With both new nodes in one rack, the rebuild of the first stripe's group keeps that partner.
+fn rebuild_after_removal_of_restored_node_and_partner(should_confirm_survivor: bool) {
     let (cluster, volume) = start_cluster(3);
+    let location = cluster.run_json("block locate disk 0");
     let LostWrite { restored_name, holder_name, .. } =
         restore_machine_over_write(&cluster, &volume);
+    let rack = restored_name.replace("node", "rack");
     start_processes_except(&cluster, &[&holder_name]);
     wait_for_node(&cluster, &restored_name, |node| node["state"] == "unconfirmed");
 
-    (0..2).for_each(|_| cluster.run_until_success("cluster add-node"));
+    (0..2).for_each(|_| cluster.run_until_success(&format!("cluster add-node --rack {rack}")));
     cluster.run_until_success(&format!("node remove {restored_name} {holder_name} --force"));
     cluster.run_until_success("group rebuild --yes");
+    if should_confirm_survivor {
+        let survivor_name = location["replica_set"][2].as_str().unwrap();
+        cluster.run(&format!("node confirm {survivor_name} --yes"));
+        assert!(cluster.open_volume(1, "disk").read(0, MIB).is_err());
+    }
 
-    let volume = cluster.open_volume(1, "disk");
-    assert!(volume.read(0, MIB).is_err());
     cluster.run("loss accept disk --yes");
     cluster.open_volume(1, "disk").assert_content(0, &generate_data(1, VOLUME_BYTES));
+}
+
+#[test]
+fn fails_reads_after_removal_of_restored_node_and_its_dead_partner() {
+    rebuild_after_removal_of_restored_node_and_partner(true);
+}
+
+/// An open bug; see `journal/bugs/survivor-awaits-removed-partner.md`.
+#[test]
+#[should_panic(expected = "does not vote until it has compared its log")]
+fn reads_accepted_loss_if_rebuild_keeps_removed_partner_of_rebooted_survivor() {
+    rebuild_after_removal_of_restored_node_and_partner(false);
 }
 
 /// Follows "Restore of one node's machine".

@@ -139,6 +139,34 @@ fn keeps_partial_requests_and_unread_replies_and_closes_unfinished_negotiation()
 }
 
 #[test]
+fn passes_no_buffered_data_to_check_of_next_executable() {
+    let cluster = TestCluster::start("--nodes 3");
+    let path = cluster.resolve_path("qblock");
+    fs::hard_link(EXECUTABLE, &path).unwrap();
+    cluster.kill_process("gateway-0");
+    cluster.run_script("./qblock cluster start-process gateway-0");
+    let (volume, data) = (cluster.create_volume("disk", "4MiB"), generate_data(1, 4 * MIB));
+    volume.write_all(0, &data);
+    let mut reader = RawClient::open_export(&cluster, "disk");
+    reader.0.write_all(&encode_request(READ_COMMAND, 0, 4 * MIB)).unwrap();
+    reader.receive_reply();
+    let input_path = cluster.resolve_path("check-input");
+    let script = format!(
+        "case \"$*\" in *--check-reload) tee {input_path:?} | {EXECUTABLE} \"$@\";; \
+         *) exec {EXECUTABLE} \"$@\";; esac"
+    );
+    fs::remove_file(&path).unwrap();
+    cluster
+        .run_script(&format!("printf '#!/bin/sh\\n%s\\n' '{script}' | install /dev/stdin qblock"));
+
+    cluster.reload_gateway("gateway-0");
+
+    let input_bytes = fs::metadata(&input_path).unwrap().len();
+    assert!((1..4096).contains(&input_bytes), "input_bytes={input_bytes}");
+    assert!(reader.receive_bytes(4 * MIB) == data);
+}
+
+#[test]
 fn continues_if_executable_is_missing_or_incompatible_or_there_is_no_leader() {
     let cluster = TestCluster::start("--nodes 3");
     let (path, config_path) =
@@ -216,7 +244,8 @@ fn reloads_on_terminal_and_stops_once_that_has_closed() {
     lines.find(|line| line.contains("serving NBD")).unwrap();
 
     send_hangup(&gateway);
-    lines.find(|line| line.contains("serving NBD")).unwrap();
+    let line = lines.find(|it| it.contains("serving NBD") || it.contains("was cancelled")).unwrap();
+    assert!(line.contains("serving NBD"), "line={line}");
     drop(lines);
     send_hangup(&gateway);
 

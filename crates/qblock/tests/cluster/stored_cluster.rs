@@ -25,11 +25,19 @@ fn start_stored_cluster(archive_name: &str) -> TestCluster {
     cluster
 }
 
-/// Creates a stopped cluster with new addresses and keys on the data directories in `archive_name`.
 fn extract_stored_cluster(archive_name: &str, gateway_count: u32) -> TestCluster {
+    extract_stored_cluster_with_node_count(archive_name, gateway_count, 3)
+}
+
+/// Creates a stopped cluster with new addresses and keys on the data directories in `archive_name`.
+fn extract_stored_cluster_with_node_count(
+    archive_name: &str,
+    gateway_count: u32,
+    node_count: u32,
+) -> TestCluster {
     let cluster = TestCluster::prepare();
     let layout = ClusterLayout {
-        node_count: 3,
+        node_count,
         gateway_count,
         quota_bytes: 16 * MIB as u64,
         group_count: Some(8),
@@ -115,6 +123,11 @@ fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_form
     check_cluster_with_pool_and_lock("cluster-v4.tar.gz");
 }
 
+#[test]
+fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_release_0_3() {
+    check_cluster_with_pool_and_lock("cluster-0.3.0.tar.gz");
+}
+
 fn check_cluster_with_pool_and_lock(archive_name: &str) {
     let cluster = start_stored_cluster(archive_name);
 
@@ -149,6 +162,11 @@ fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_format_v
 #[test]
 fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_format_version_4() {
     check_killed_full_cluster("full-cluster-v4.tar.gz");
+}
+
+#[test]
+fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_release_0_3() {
+    check_killed_full_cluster("full-cluster-0.3.0.tar.gz");
 }
 
 #[test]
@@ -196,7 +214,7 @@ fn check_full_cluster(cluster: &TestCluster) {
 
 #[test]
 fn opens_catalog_with_controller_that_first_needs_stored_snapshot() {
-    for release in ["v1", "0.2.0", "v3", "v4"] {
+    for release in ["v1", "0.2.0", "v3", "v4", "0.3.0"] {
         let cluster = extract_stored_cluster(&format!("lagging-{release}.tar.gz"), 1);
 
         // The lagging controller must take part in every commit.
@@ -328,6 +346,15 @@ fn refuses_stale_guests_after_replaying_log_of_format_version_4() {
 }
 
 #[test]
+fn refuses_stale_guests_after_replaying_log_of_release_0_3() {
+    let cluster = extract_stored_cluster("catalog-0.3.0.tar.gz", 4);
+
+    cluster.run("cluster up --detach");
+
+    check_stale_guests(&cluster);
+}
+
+#[test]
 fn permits_only_recorded_holders_of_release_0_2_until_unlock() {
     let cluster = extract_stored_cluster("catalog-0.2.0.tar.gz", 4);
 
@@ -340,4 +367,40 @@ fn permits_only_recorded_holders_of_release_0_2_until_unlock() {
     for (gateway_index, name) in writers {
         cluster.open_volume(gateway_index, name).write_all(0, &generate_data(1, MIB));
     }
+}
+
+#[test]
+fn keeps_attachments_losses_and_data_protection_of_release_0_3() {
+    let cluster = extract_stored_cluster_with_node_count("protection-0.3.0.tar.gz", 2, 4);
+    let read_export_name =
+        |file_name| fs::read_to_string(cluster.resolve_path("expected").join(file_name)).unwrap();
+    let data = generate_data(1, MIB);
+
+    // A scheduler would purge the trash, whose retention has ended since the archive was saved.
+    let names = CONTROLLER_NAMES.iter().chain(&NODE_NAMES);
+    names.chain(&["node-3", "gateway-0", "gateway-1"]).for_each(|name| cluster.start_process(name));
+    cluster.run_until_success("trash restore trashed");
+
+    for export_name in ["attached", "received@first", "replica", "trashed"] {
+        assert_expected_content(&cluster, export_name);
+    }
+    assert_eq!(cluster.run_json("schedule list")[0]["keep_count"], 3);
+    cluster.assert_fails("volume delete attached --yes --force", "protected");
+
+    let revoked_name = read_export_name("revoked-export-name");
+    assert!(TestVolume::connect(&cluster.get_gateway_address(0), &revoked_name).is_err());
+    assert_write_refused(&cluster, 0, "attached");
+    // Only the pending transfer makes the ID valid on this gateway.
+    cluster.open_volume(1, &read_export_name("export-name")).write_all(0, &data);
+
+    let error = cluster.open_volume(0, "lost").read(0, 4096).unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Io));
+    assert_eq!(cluster.run_json("loss list")[0]["name"], "lost");
+
+    cluster.run_script(r#""$QBLOCK" snapshot receive received <expected/increment"#);
+    assert_expected_content(&cluster, "received@second");
+
+    assert_eq!(cluster.run_json("mirror status")["volumes"][0]["role"], "following");
+    cluster.run("mirror promote replica --force");
+    cluster.open_volume(0, "replica").write_all(0, &data);
 }

@@ -122,3 +122,10 @@ pub struct DeclineRelease {
     /// For a seal, the nodes that do not answer the holder.
     pub missing_node_names: Vec<String>,
 }
+
+/// Answers `HolderAction::Seal` while a discard that must precede the seal makes progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeferSeal {
+    pub holder: Holder,
+    pub request_id: u64,
+}

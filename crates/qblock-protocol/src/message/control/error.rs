@@ -84,8 +84,9 @@ pub enum ControlError {
     )]
     GatewaysSilent { name: String, gateway_names: Vec<String> },
     #[error(
-        "the command has not run, because writes on {holder_name:?} do not end; start or reconnect \
-         the nodes that do not answer it, {node_names:?}, and run the command again"
+        "the command has not run, because writes on {holder_name:?} do not end; {}, and run the \
+         command again",
+        describe_stall(.node_names)
     )]
     WritesStalled { holder_name: String, node_names: Vec<String> },
     #[error(
@@ -154,11 +155,21 @@ pub enum ControlError {
     /// The catalog has no space for a further volume or snapshot.
     #[error("{0}")]
     CatalogFull(String),
+    /// The sender repeats the command.
+    #[error("the command has not run, because a large discard on {holder_name:?} must end first")]
+    DiscardRunning { holder_name: String },
 }
 
 impl ControlError {
     pub fn is_denial(&self) -> bool {
         matches!(self, Self::PermissionDenied { .. } | Self::NotAuthorized(_))
+    }
+}
+
+fn describe_stall(node_names: &[String]) -> String {
+    match node_names {
+        [] => "all nodes answer it, so check `qblock status` for full or slow ones".into(),
+        _ => format!("start or reconnect the nodes that do not answer it, {node_names:?}"),
     }
 }
 

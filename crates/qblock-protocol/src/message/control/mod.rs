@@ -26,7 +26,7 @@ pub use self::admin::{
     VolumeCommand,
 };
 pub use self::attachment::{
-    AttachReply, DeclineRelease, Detach, FenceSilentHolder, HolderAction, HolderRequest,
+    AttachReply, DeclineRelease, DeferSeal, Detach, FenceSilentHolder, HolderAction, HolderRequest,
     OpenTarget, OpenTargets, PollReply, PollSession, RenewAttachment, RenewSession,
 };
 pub use self::caller::{
@@ -95,6 +95,8 @@ define_methods! {
     141: RestoreState => ControlReply<()>, [Admin];
     142: RemoveController => ControlReply<()>, [Admin];
     143: BeginRebuild => ControlReply<Revision>, [Admin];
+
+    149: DeferSeal => ControlReply<()>, [Admin, Gateway];
 
     400: AdministerWithOptions => ControlReply<AdminReply>, [Admin, Operator];
     401: RecordAction => ControlReply<()>, [Admin, Gateway, Monitor, Operator];

@@ -81,11 +81,19 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub update: StateUpdate,
-    /// The whole state as a postcard-encoded `StateUpdate`, for a node that needs the map.
+    /// A postcard-encoded `StateUpdate` that replaces `update`, and that many nodes receive.
     pub encoded_state: Option<Bytes>,
     pub space: SpaceSummary,
     /// The rate up to which the node may copy the groups of lost nodes.
     pub replacement_bytes_per_second: u64,
+}
+
+impl HeartbeatReply {
+    /// Takes the update from the field that has it.
+    pub fn take_update(&mut self) -> StateUpdate {
+        let decoded = self.encoded_state.take().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        decoded.unwrap_or_else(|| std::mem::take(&mut self.update))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -5,15 +5,22 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_client::admin::RebuildOptions;
 use qblock_protocol::message::block::Commit;
 use qblock_protocol::message::change::{DecisionBallot, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, NodeCommand};
 use qblock_protocol::message::position::StorePositions;
+use qblock_protocol::message::session::PushState;
 use qblock_protocol::{GroupEntry, GroupId, StateUpdate};
-use qblock_sim::{Message, RuleAction, RuleId, wait_until};
+use qblock_sim::{Cluster, Message, RuleAction, RuleId, wait_until};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
 use super::{Fixture, assert_pending, run_configured_fixture, run_fixture};
+use crate::group_rebuild::{accept_losses, rebuild_groups};
+use crate::losses::assert_doubtful;
 use crate::support::{
     BLOCK, STRIPE, TIMEOUT, assert_content, assert_zeros, generate_data, open_as, write_data,
 };
@@ -38,6 +45,27 @@ impl Fixture<'_> {
         })
         .await;
         self.get_group(name)
+    }
+
+    fn get_joining_name(&self, changing: GroupEntry) -> String {
+        let joining_id = changing.change.unwrap().joining.node_id;
+        self.cluster.borrow_state().get_node(joining_id).unwrap().name.clone()
+    }
+
+    async fn wait_until_confirmed(&self, name: &str) {
+        wait_until(TIMEOUT, || {
+            let node = self.cluster.get_node(name).filter(|it| it.get_report().is_confirmed);
+            node.map(drop).ok_or(format!("{name} is unconfirmed"))
+        })
+        .await;
+    }
+
+    /// Stops `stopped_names`, and reboots `name`, which only its witnesses can then confirm.
+    async fn reboot_without(&self, name: &str, stopped_names: &[&str]) {
+        stopped_names.iter().for_each(|name| self.cluster.kill_process(name));
+        self.cluster.reboot_machine(name);
+        self.cluster.start_process(name);
+        self.wait_until_confirmed(name).await;
     }
 
     /// Returns the entry that `name` adopts after that of the change `changing`. The future must be
@@ -244,35 +272,286 @@ fn reads_after_promise_of_activation_once_witnesses_return() {
     });
 }
 
-/// Reads while only the first voter, the leaving member and, optionally, the joining node run.
-fn check_read_after_promise_of_activation(is_joining_node_running: bool) {
+/// Reads while only one voter, the leaving member and, optionally, the joining node run. The voter with
+/// index 0 has promised the activation, and the other one has accepted it.
+fn check_read_after_promise_of_activation(
+    voter_index: usize,
+    is_joining_node_running: bool,
+    stop_process: fn(&Cluster, &str),
+) {
     run_fixture(async |fixture @ Fixture { cluster, voters, third, .. }| {
         let reader = open_as(cluster, "second", "disk").await;
-        let (_, changing) = fixture.begin_limited_change(Message::is_activation).await;
-        let joining_id = changing.change.unwrap().joining.node_id;
-        let joining_name = cluster.borrow_state().get_node(joining_id).unwrap().name.clone();
+        let (rule_id, changing) = fixture.begin_limited_change(Message::is_activation).await;
+        let joining_name = fixture.get_joining_name(changing);
         let mut names = cluster.list_process_names();
-        names.retain(|name| ![&voters[0], third].contains(&name));
+        names.retain(|name| ![&voters[voter_index], third].contains(&name));
         names.retain(|name| !(is_joining_node_running && *name == joining_name));
-        names.iter().for_each(|name| cluster.kill_process(name));
+        names.iter().for_each(|name| stop_process(cluster, name));
+        cluster.network().remove_rule(rule_id);
 
         let data = generate_data(1, BLOCK);
         let result = timeout(OBSERVATION_PERIOD, assert_content(&reader, 0, &data)).await;
 
         assert!(result.is_ok(), "the read waits for the witnesses");
+        let is_activated = fixture.get_group(&voters[voter_index]).members != changing.members;
+        assert_eq!(is_activated, voter_index == 1);
     });
 }
 
-/// An open issue: either outcome would have two running members. See `journal/outcome-of-a-change.md`.
 #[test]
-#[should_panic(expected = "the read waits for the witnesses")]
 fn reads_from_voter_and_leaving_and_joining_nodes_without_witnesses() {
-    check_read_after_promise_of_activation(true);
+    for voter_index in 0..2 {
+        check_read_after_promise_of_activation(voter_index, true, Cluster::kill_process);
+        check_read_after_promise_of_activation(voter_index, true, Cluster::pause_process);
+    }
 }
 
 /// An open issue: writes could wait instead of reads. See `journal/outcome-of-a-change.md`.
 #[test]
 #[should_panic(expected = "the read waits for the witnesses")]
 fn reads_from_voter_and_leaving_member_after_promise_of_activation() {
-    check_read_after_promise_of_activation(false);
+    check_read_after_promise_of_activation(0, false, Cluster::kill_process);
+}
+
+/// The joining node certifies the abort of the first voter and the leaving member. One of those is then
+/// restored, and reaches only the second voter, which has accepted the activation.
+fn check_outcome_after_restore_without_joining_node(is_voter_restored: bool) {
+    run_fixture(async |fixture @ Fixture { cluster, voters, third, .. }| {
+        let (_, changing) = fixture.begin_limited_change(Message::is_activation).await;
+        let joining_name = &fixture.get_joining_name(changing);
+        let (restored_name, other_name) =
+            if is_voter_restored { (&voters[0], third) } else { (third, &voters[0]) };
+        let [aborted, decided] =
+            [joining_name, &voters[1]].map(|name| fixture.wait_for_outcome(name, changing));
+        let image = cluster.take_machine_image(restored_name);
+        let rule_id = fixture.isolate_processes(&[&voters[0], third, joining_name]);
+        assert_eq!(aborted.await.members, changing.members);
+        [other_name, joining_name].iter().for_each(|name| cluster.kill_process(name));
+
+        cluster.restore_machine(restored_name, &image);
+        cluster.network().remove_rule(rule_id);
+        cluster.start_process(restored_name);
+
+        fixture.wait_until_confirmed(restored_name).await;
+        sleep(OBSERVATION_PERIOD).await;
+        assert_eq!(fixture.get_group(&voters[1]), changing, "the restored member has voted");
+        cluster.start_process(other_name);
+        assert_eq!(decided.await.members, changing.members, "the change has two outcomes");
+    });
+}
+
+#[test]
+fn keeps_outcome_that_joining_node_has_certified_after_restore_of_voter() {
+    check_outcome_after_restore_without_joining_node(true);
+}
+
+#[test]
+fn keeps_outcome_that_joining_node_has_certified_after_restore_of_leaving_member() {
+    check_outcome_after_restore_without_joining_node(false);
+}
+
+/// The second voter and the joining node may have acknowledged writes since.
+#[test]
+fn keeps_activation_after_restore_of_leaving_member_and_removal_of_other_holders() {
+    run_fixture(async |fixture @ Fixture { cluster, voters, third, .. }| {
+        let (limit_id, changing) = fixture.begin_limited_change(Message::is_activation).await;
+        let (joining_name, image) =
+            (&fixture.get_joining_name(changing), cluster.take_machine_image(third));
+        let activated = fixture.wait_for_outcome(joining_name, changing);
+        let rule_id = fixture.isolate_processes(&[&voters[1], third, joining_name]);
+        cluster.network().remove_rule(limit_id);
+        assert_ne!(activated.await.members, changing.members);
+        [&voters[1], joining_name].iter().for_each(|name| cluster.kill_process(name));
+        cluster.restore_machine(third, &image);
+        cluster.network().remove_rule(rule_id);
+        cluster.start_process(third);
+        fixture.wait_until_confirmed(third).await;
+
+        for name in [&voters[1], joining_name] {
+            cluster.remove_node(name).await.unwrap();
+        }
+
+        sleep(OBSERVATION_PERIOD).await;
+        assert_eq!(fixture.get_group(&voters[0]), changing);
+    });
+}
+
+/// The second voter's image has the undecided change, and it then acknowledges a write with the joining node.
+/// Neither other member of the old replica set has a later position than the image (R9).
+#[test]
+fn keeps_write_of_voter_and_joining_node_after_restore_of_voter_to_undecided_change() {
+    run_fixture(async |fixture @ Fixture { cluster, volume, voters, third, .. }| {
+        let (network, reader) = (cluster.network(), open_as(cluster, "second", "disk").await);
+        let (limit_id, changing) = fixture.begin_limited_change(Message::is_activation).await;
+        let (restored_name, joining_name) = (&voters[1], fixture.get_joining_name(changing));
+        let activated = fixture.wait_for_outcome(&joining_name, changing);
+        cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+        let proposals_id = network.add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<VoteOnChanges>() && !message.is_from(&joining_name)
+        });
+        let push_id = fixture.add_rule::<PushState>(RuleAction::Hold);
+        let voter_partition_id = fixture.isolate_processes(&[&voters[0]]);
+        network.remove_rule(limit_id);
+        assert_ne!(activated.await.members, changing.members);
+        assert_eq!(fixture.get_group(restored_name), changing);
+        let image = cluster.take_machine_image(restored_name);
+        let leaving_partition_id = fixture.isolate_processes(&[third]);
+        network.remove_rule(push_id);
+        let data = write_data(volume, 0, BLOCK, 2).await;
+
+        cluster.restore_machine(restored_name, &image);
+        let partition_id = fixture.isolate_processes(&[&voters[0], restored_name, third, "second"]);
+        network.remove_rule(voter_partition_id);
+        network.remove_rule(leaving_partition_id);
+        cluster.start_process(restored_name);
+
+        let mut read = pin!(assert_content(&reader, 0, &data));
+        assert!(timeout(OBSERVATION_PERIOD, read.as_mut()).await.is_err());
+        assert_eq!(fixture.get_group(restored_name), changing);
+        network.remove_rule(proposals_id);
+        assert!(timeout(OBSERVATION_PERIOD, read.as_mut()).await.is_err());
+        assert_ne!(fixture.get_group(restored_name).members, changing.members);
+        network.remove_rule(partition_id);
+        read.await;
+    });
+}
+
+/// After the promises, random subsets of the four nodes are cut off from everything else, and one member is
+/// restored. The simulator's check of the group entries fails on a second outcome.
+#[test]
+fn keeps_one_outcome_through_random_partitions_and_restore_after_promise_of_activation() {
+    for seed in 0..20 {
+        eprintln!("seed={seed}");
+        run_fixture(async |fixture @ Fixture { cluster, voters, third, .. }| {
+            let (network, rng) = (cluster.network(), &mut SmallRng::seed_from_u64(seed));
+            let (rule_id, changing) = fixture.begin_limited_change(Message::is_activation).await;
+            let joining_name = &fixture.get_joining_name(changing);
+            let names = [&voters[0], &voters[1], third, joining_name].map(String::as_str);
+            let restored_name = names[rng.random_range(0..3)];
+            let image = cluster.take_machine_image(restored_name);
+            let restore_index = rng.random_range(1..3);
+            network.remove_rule(rule_id);
+
+            for step_index in 0..4 {
+                if step_index == restore_index {
+                    cluster.restore_machine(restored_name, &image);
+                    cluster.start_process(restored_name);
+                }
+                // The first partition has no witnesses on the side of its three nodes.
+                let count = if step_index == 0 { 3 } else { rng.random_range(1..=3) };
+                let side = Vec::from_iter(names.choose_multiple(rng, count).copied());
+                let rule_id = fixture.isolate_processes(&side);
+                sleep(Duration::from_millis(rng.random_range(0..8_000))).await;
+                network.remove_rule(rule_id);
+            }
+
+            for name in names {
+                fixture.wait_for_group(name, |group| group.epoch > changing.epoch).await;
+            }
+        });
+    }
+}
+
+/// A restored voter would need only the leaving member, which has no position of these votes.
+#[test]
+fn ends_no_change_with_votes_of_both_voters_without_witnesses() {
+    run_fixture(async |fixture @ Fixture { cluster, voters, .. }| {
+        let (rule_id, changing) = fixture.begin_limited_change(Message::is_activation).await;
+        let joining_name = &fixture.get_joining_name(changing);
+        fixture.isolate_processes(&[&voters[0], &voters[1], joining_name]);
+        cluster.network().remove_rule(rule_id);
+
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(fixture.get_group(joining_name), changing);
+    });
+}
+
+/// Reboots the first voter or the leaving member, and stops the other one for good.
+fn check_change_ends_after_reboot(is_voter_rebooted: bool) {
+    run_fixture(async |fixture @ Fixture { cluster, voters, third, .. }| {
+        let (_, changing) = fixture.begin_limited_change(Message::is_activation).await;
+        let joining_name = &fixture.get_joining_name(changing);
+        let (rebooted_name, other_name) =
+            if is_voter_rebooted { (&voters[0], third) } else { (third, &voters[0]) };
+        let decided = fixture.wait_for_outcome(&voters[1], changing);
+        fixture.reboot_without(rebooted_name, &[other_name, joining_name]).await;
+        // A witness would compare the log in any case.
+        wait_until(TIMEOUT, || {
+            match fixture.list_witnesses(rebooted_name).contains(joining_name) {
+                true => Err(format!("{joining_name} is a witness")),
+                false => Ok(()),
+            }
+        })
+        .await;
+
+        cluster.start_process(joining_name);
+
+        assert!(decided.await.members.contains(&changing.change.unwrap().joining));
+    });
+}
+
+#[test]
+fn ends_change_after_reboot_of_voter_while_leaving_member_is_down() {
+    check_change_ends_after_reboot(true);
+}
+
+#[test]
+fn ends_change_after_reboot_of_leaving_member_while_voter_is_down() {
+    check_change_ends_after_reboot(false);
+}
+
+#[test]
+fn rebuilds_group_of_rebooted_leaving_member_after_removal_of_voter_and_joining_node() {
+    run_fixture(async |fixture @ Fixture { cluster, voters, third, .. }| {
+        let (_, changing) = fixture.begin_limited_change(Message::is_activation).await;
+        let joining_name = &fixture.get_joining_name(changing);
+        fixture.reboot_without(third, &[&voters[1], joining_name]).await;
+        for name in [&voters[1], joining_name, third] {
+            cluster.remove_node(name).await.unwrap();
+        }
+
+        rebuild_groups(cluster, RebuildOptions::default()).await.unwrap();
+
+        let reader = open_as(cluster, "second", "disk").await;
+        assert_doubtful(&reader, 0).await;
+        accept_losses(cluster, "disk").await.unwrap();
+        assert_content(&reader, 0, &generate_data(1, BLOCK)).await;
+    });
+}
+
+#[test]
+fn ends_change_after_reboot_of_voter_once_leaving_and_joining_nodes_are_removed() {
+    run_fixture(async |fixture @ Fixture { cluster, volume, voters, third, .. }| {
+        let (_, changing) = fixture.begin_limited_change(Message::is_activation).await;
+        let joining_name = &fixture.get_joining_name(changing);
+        let decided = fixture.wait_for_outcome(&voters[1], changing);
+        fixture.reboot_without(&voters[0], &[third, joining_name]).await;
+        sleep(OBSERVATION_PERIOD).await;
+        let data = write_data(volume, 0, BLOCK, 2).await;
+        assert_content(volume, 0, &data).await;
+        assert_eq!(fixture.get_group(&voters[1]), changing);
+        let reasons = cluster.get_node(&voters[0]).unwrap().get_report().wait_reasons;
+        let remedy = format!("until {third} or {joining_name} returns");
+        assert!(reasons.iter().any(|reason| reason.contains(&remedy)), "reasons={reasons:?}");
+
+        for name in [third, joining_name] {
+            cluster.remove_node(name).await.unwrap();
+        }
+
+        decided.await;
+    });
+}
+
+#[test]
+fn reads_from_rebooted_leaving_member_and_voter_that_has_not_promised_activation() {
+    run_fixture(async |fixture @ Fixture { volume, voters, third, .. }| {
+        let (_, changing) =
+            fixture.begin_limited_change(Message::is_request::<VoteOnChanges>).await;
+        let joining_name = &fixture.get_joining_name(changing);
+
+        fixture.reboot_without(third, &[&voters[1], joining_name]).await;
+
+        assert_content(volume, 0, &generate_data(1, BLOCK)).await;
+    });
 }

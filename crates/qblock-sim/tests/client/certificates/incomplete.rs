@@ -8,7 +8,7 @@ use qblock_protocol::BlockKey;
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_quorum::WitnessPolicy;
 use qblock_sim::{RuleAction, RuleId, wait_until};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Fixture, assert_pending, run_fixture};
 use crate::support::{
@@ -86,6 +86,20 @@ fn keeps_write_that_restored_voter_accepts_below_its_lost_promise() {
 
         let content = fixture.read_without_restored_voter(0).await;
         assert!(content == data, "the acknowledged write is lost");
+    });
+}
+
+/// An open bug; see `docs/known-issues.md`.
+#[test]
+#[should_panic(expected = "the write waits for the witness file")]
+fn writes_while_third_member_is_down_and_voter_cannot_write_its_witness_file() {
+    run_fixture(async |fixture @ Fixture { cluster, volume, voters, .. }| {
+        fixture.stop_third_member();
+        cluster.set_witness_file_read_only(&voters[0], true);
+
+        let result = timeout(TIMEOUT / 2, write_data(volume, 0, BLOCK, 2)).await;
+
+        result.expect("the write waits for the witness file");
     });
 }
 

@@ -1,9 +1,14 @@
 //! `schedule` and `scheduler run`.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use qblock_protection::read_unix_seconds;
+use qblock_protocol::format_name_timestamp;
 
 use super::{SMALL_CLUSTER, list_snapshot_names, write_data};
-use crate::support::{MIB, TestCluster, wait_until};
+use crate::support::{KillOnDrop, MIB, TestCluster, wait_until};
 
 #[test]
 fn keeps_newest_own_snapshots_with_two_schedulers_and_pauses_near_quota() {
@@ -44,4 +49,55 @@ fn keeps_newest_own_snapshots_with_two_schedulers_and_pauses_near_quota() {
     wait_until(|| cluster.run_json("trash list"), |trash| trash.as_array().unwrap().is_empty());
     cluster.run("schedule delete often");
     assert!(list_snapshot_names(&cluster, "disk").len() >= 2);
+}
+
+/// Starts a scheduler whose wall clock has the offset that `offset_path` contains at each reading.
+fn start_skewed_scheduler(cluster: &TestCluster, offset_path: &Path) -> KillOnDrop {
+    let mut command = cluster.create_command("scheduler run");
+    // The dynamic linker expands `$LIB`.
+    command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+    command.env("FAKETIME_TIMESTAMP_FILE", offset_path).env("QBLOCK_LOG", "error");
+    command.envs(["FAKETIME_NO_CACHE", "FAKETIME_DONT_FAKE_MONOTONIC"].map(|name| (name, "1")));
+    KillOnDrop(command.env("FAKETIME_DISABLE_SHM", "1").spawn().unwrap())
+}
+
+#[test]
+#[ignore = "requires faketime"]
+fn creates_one_snapshot_in_each_period_despite_kills_and_clock_jumps_of_two_schedulers() {
+    let cluster = TestCluster::start(SMALL_CLUSTER);
+    cluster.kill_process("scheduler-0");
+    cluster.run("pool create show");
+    cluster.run("volume create disk --size 8MiB --pool show");
+    cluster.run("snapshot create disk@manual");
+    cluster.run("schedule create often --pool show --every 10s --keep 2");
+    let offset_path = cluster.resolve_path("clock-offset");
+    let set_clock_offset = |offset: &str| {
+        fs::write(offset_path.with_extension("new"), offset).unwrap();
+        fs::rename(offset_path.with_extension("new"), &offset_path).unwrap();
+    };
+    let mut scheduled_names = BTreeSet::new();
+    let mut wait_for_next_snapshot = || {
+        let previous_count = scheduled_names.len();
+        let is_rotated = || {
+            let names = list_snapshot_names(&cluster, "disk");
+            assert_eq!(names[0], "manual");
+            scheduled_names.extend(names[1..].iter().cloned());
+            assert!(names.len() > scheduled_names.len().min(2), "names={names:?}");
+            scheduled_names.len() > previous_count && names.len() <= 3
+        };
+        wait_until(is_rotated, |&is_rotated| is_rotated);
+    };
+
+    for [first_offset, second_offset] in [["+0", "+1d"], ["+3h", "-30"]] {
+        set_clock_offset(first_offset);
+        let _schedulers = [(); 2].map(|()| start_skewed_scheduler(&cluster, &offset_path));
+        wait_for_next_snapshot();
+        set_clock_offset(second_offset);
+        wait_for_next_snapshot();
+    }
+
+    // A name is the start of its period on the leader's clock, so no period has two snapshots.
+    let latest_name = format!("often-{}", format_name_timestamp(read_unix_seconds()));
+    let is_valid = |name: &String| name.ends_with("0Z") && *name <= latest_name;
+    assert!(scheduled_names.iter().all(is_valid), "scheduled_names={scheduled_names:?}");
 }

@@ -93,6 +93,14 @@ impl VirtualMachine {
     #[track_caller]
     pub fn wait_for_success(&mut self) {
         loop {
+            if let Err(error) = self.console.fill_buf() {
+                let status = self.call_monitor("query-status", json!({}));
+                let disks = self.call_monitor("query-block", json!({}));
+                panic!(
+                    "no console output: {error}; status={status} io_status={}",
+                    disks[0]["io-status"]
+                );
+            }
             let line = read_line(&mut self.console);
             print!("{line}");
             if let Some((_, exit_status)) = line.split_once("exit_status=") {

@@ -310,6 +310,7 @@ impl Scenario {
                 options: Default::default(),
                 unix_seconds: 0,
                 survey: self.survey_clients(),
+                audit_event: None,
             };
             match self.machine.apply_admin_request(request)? {
                 Output::FenceRequired(volume_id) => {
