@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterVersion(u8);
 
 impl ClusterVersion {
+    /// The first version after 4. `docs/formats.md` lists the messages and fields that need it.
+    pub const V5: Self = Self(5);
+
     pub const fn new(value: u8) -> Self {
         Self(value)
     }
