@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qblock_protocol::HistoryId;
+use qblock_protocol::{ClusterVersion, HistoryId, VersionRange};
 
 #[derive(Clone, Debug)]
 pub struct ServiceConfig {
@@ -12,6 +12,8 @@ pub struct ServiceConfig {
     pub group_count: u32,
     /// Identifies the history if this controller starts one. It must differ at every start.
     pub new_history_id: HistoryId,
+    /// Becomes active when the groups are placed. It has no effect afterwards.
+    pub new_cluster_version: ClusterVersion,
     /// Nodes that are asked for an earlier map before the groups are placed.
     pub node_addresses: Vec<String>,
     /// Time without a heartbeat after which a node is down.
@@ -32,6 +34,7 @@ impl ServiceConfig {
             expected_node_count,
             group_count,
             new_history_id: HistoryId::ZERO,
+            new_cluster_version: VersionRange::RELEASED.newest,
             node_addresses: Vec::new(),
             node_timeout: Duration::from_secs(5),
             holder_timeout: Duration::from_secs(4),

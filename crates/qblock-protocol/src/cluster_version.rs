@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterVersion(u8);
 
 impl ClusterVersion {
-    /// The first version after 4. `docs/formats.md` lists the messages and fields that need it.
+    /// The version of release 0.3.0, and of a cluster that is converted from an earlier format.
+    pub const V4: Self = Self(4);
+    /// `docs/formats.md` lists the messages and fields that need it.
     pub const V5: Self = Self(5);
 
     pub const fn new(value: u8) -> Self {
@@ -48,17 +50,14 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// No earlier release could negotiate, so the first version has no previous one.
-    pub(crate) const RELEASED: Self = Self { oldest: ClusterVersion(4), newest: ClusterVersion(4) };
+    /// The range of this release. A new cluster starts at `newest`.
+    pub const RELEASED: Self = Self { oldest: ClusterVersion::V4, newest: ClusterVersion::V5 };
 
     /// Returns the range of this build.
     pub fn get_supported() -> Self {
         #[cfg(feature = "synthetic")]
         if crate::next_version::is_next_build() {
-            return Self {
-                oldest: Self::RELEASED.newest,
-                newest: crate::next_version::NEXT_VERSION,
-            };
+            return Self { newest: crate::next_version::NEXT_VERSION, ..Self::RELEASED };
         }
         Self::RELEASED
     }

@@ -34,7 +34,11 @@ pub(crate) enum Command {
     RecordPosition(RecordPosition),
     /// The `boot_id` of the process that runs each node.
     RecordBoots(Vec<(NodeId, u32)>),
-    PlaceGroups(Vec<[NodeId; REPLICA_COUNT]>),
+    PlaceGroups {
+        replica_sets: Vec<[NodeId; REPLICA_COUNT]>,
+        /// The version at which the cluster starts.
+        cluster_version: ClusterVersion,
+    },
     BeginChanges {
         sender: Option<NodeId>,
         changes: Vec<ChangeRequest>,

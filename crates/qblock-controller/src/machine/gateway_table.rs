@@ -8,7 +8,7 @@ impl Command {
     pub(super) fn may_change_gateway_table(&self) -> bool {
         matches!(
             self,
-            Self::SetGatewayPresence { .. } | Self::AdministerAs { .. } | Self::PlaceGroups(_)
+            Self::SetGatewayPresence { .. } | Self::AdministerAs { .. } | Self::PlaceGroups { .. }
         )
     }
 }

@@ -203,6 +203,11 @@ impl IndexedState {
         self.apply_update(StateUpdate { revision, ..StateUpdate::default() });
     }
 
+    /// Issues no revision. Processes receive `cluster_version` with the placement of the groups.
+    pub(super) fn set_initial_cluster_version(&mut self, cluster_version: ClusterVersion) {
+        self.apply_update(StateUpdate { cluster_version, ..StateUpdate::default() });
+    }
+
     pub(super) fn publish_cluster_version(&mut self, cluster_version: ClusterVersion) {
         let (base_revision, revision) = (self.cluster.revision(), self.get_next_revision());
         self.apply_update(StateUpdate {

@@ -123,7 +123,12 @@ impl StateMachine {
             Command::RecordBoots(boot_ids) => {
                 self.boot_ids.extend(boot_ids);
             }
-            Command::PlaceGroups(replica_sets) => self.place_groups(replica_sets),
+            Command::PlaceGroups { replica_sets, cluster_version } => {
+                if !self.are_groups_placed() {
+                    self.state.set_initial_cluster_version(cluster_version);
+                }
+                self.place_groups(replica_sets)
+            }
             Command::BeginChanges { sender, changes } => {
                 return Ok(Output::Changes(self.begin_changes(sender, changes)));
             }

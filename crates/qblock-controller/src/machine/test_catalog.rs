@@ -3,14 +3,28 @@
 use qblock_protocol::message::control::{
     AdminCommand, Administer, CommandOptions, ControlError, VolumeCommand,
 };
-use qblock_protocol::{AttachEpoch, Revision};
+use qblock_protocol::{AttachEpoch, Revision, VersionRange};
 
 use super::{AdminRequest, Output, StateMachine, Survey};
 
-#[derive(Default)]
 pub struct Catalog {
     pub machine: StateMachine,
     last_request_id: u64,
+}
+
+impl StateMachine {
+    /// Returns an empty machine with the cluster version of a new cluster.
+    pub fn with_newest_version() -> Self {
+        let mut machine = Self::default();
+        machine.state.set_initial_cluster_version(VersionRange::RELEASED.newest);
+        machine
+    }
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        Self { machine: StateMachine::with_newest_version(), last_request_id: 0 }
+    }
 }
 
 impl Catalog {

@@ -33,7 +33,10 @@ fn list_initial_commands() -> Vec<Command> {
         let request = NodeRegistration { request_id: 1, replaces: None, description };
         Command::RegisterNode { name, request }
     });
-    let placement = Command::PlaceGroups(vec![[1, 2, 3].map(NodeId::new)]);
+    let placement = Command::PlaceGroups {
+        replica_sets: vec![[1, 2, 3].map(NodeId::new)],
+        cluster_version: ClusterVersion::V5,
+    };
     [Command::StartHistory(HistoryId::new(1))]
         .into_iter()
         .chain(registrations)

@@ -37,7 +37,7 @@ impl Leader {
             Self::plan_audit_line_removal,
         ] {
             if let Some(command) = plan_command(self) {
-                if let Command::PlaceGroups(replica_sets) = &command {
+                if let Command::PlaceGroups { replica_sets, .. } = &command {
                     self.check_for_earlier_map().await?;
                     // The nodes then have their witnesses before their first vote.
                     if let Some(lists) = self.plan_witnesses_for(replica_sets.iter().copied()) {
@@ -69,7 +69,10 @@ impl Leader {
         }
         let topology = Topology::new(machine.cluster(), config.expected_node_count).ok()?;
         tracing::info!(group_count = config.group_count, "placing the groups");
-        Some(Command::PlaceGroups(topology.place_groups(config.group_count)))
+        Some(Command::PlaceGroups {
+            replica_sets: topology.place_groups(config.group_count),
+            cluster_version: self.select_initial_cluster_version(),
+        })
     }
 
     fn plan_liveness(&self) -> Option<Command> {

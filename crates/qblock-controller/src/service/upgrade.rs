@@ -7,7 +7,7 @@ use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::upgrade::{
     FinalizeUpgrade, GetUpgradeStatus, ProcessVersion, UpgradeReadiness, UpgradeStatus,
 };
-use qblock_protocol::{NodeMode, Role, VersionRange};
+use qblock_protocol::{ClusterVersion, NodeMode, Role, VersionRange};
 use qblock_rpc::ServerConnection;
 
 use super::HandlerResult;
@@ -80,6 +80,13 @@ impl Leader {
         let cluster_version = request.cluster_version;
         FIRST_CALL.call_once(|| tracing::info!(%cluster_version, "serving NextHeartbeat"));
         self.handle_heartbeat(connection, request.heartbeat).await
+    }
+
+    /// Returns the version of a new cluster, which excludes no process that has reported.
+    pub fn select_initial_cluster_version(&self) -> ClusterVersion {
+        let reports = self.processes.borrow();
+        let newest_versions = reports.values().map(|(_, report)| report.cluster_versions.newest);
+        newest_versions.fold(self.replica.config.new_cluster_version, ClusterVersion::min)
     }
 
     fn create_upgrade_status(&self) -> UpgradeStatus {

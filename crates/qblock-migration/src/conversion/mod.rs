@@ -30,7 +30,7 @@ pub(crate) fn convert_update(
     let mut guests = Guests::new(machine);
     let volumes = update.volumes.iter().map(|volume| Arc::new(convert_volume(volume, &mut guests)));
     live::StateUpdate {
-        cluster_version: live::ClusterVersion::new(4),
+        cluster_version: live::ClusterVersion::V4,
         base_revision: update.base_revision,
         revision: update.revision,
         settings: transcode(&update.settings),

@@ -108,6 +108,7 @@ impl Cluster {
         let service_config = ServiceConfig {
             node_timeout: options.silence_timeout,
             holder_timeout: options.silence_timeout,
+            new_cluster_version: options.cluster_version,
             ..ServiceConfig::new(options.node_slot_counts.len(), options.group_count)
         };
         let cluster = Rc::new(Self {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use qblock_client::ClientConfig;
 use qblock_node::NodeConfig;
+use qblock_protocol::{ClusterVersion, VersionRange};
 use qblock_quorum::ClusterConfig;
 use rand::rngs::SmallRng;
 
@@ -18,6 +19,8 @@ pub struct ClusterOptions {
     pub node_slot_counts: Vec<u32>,
     pub rack_count: usize,
     pub group_count: u32,
+    /// The version at which the cluster starts.
+    pub cluster_version: ClusterVersion,
     pub gateway_count: usize,
     /// Whether the gateways run the production worker for NBD guests. Otherwise each is a bare client.
     pub serves_nbd: bool,
@@ -48,6 +51,7 @@ impl Default for ClusterOptions {
             node_slot_counts: vec![200; 4],
             rack_count: 4,
             group_count: 1,
+            cluster_version: VersionRange::RELEASED.newest,
             gateway_count: 2,
             serves_nbd: false,
             controller_count: 3,

@@ -136,6 +136,7 @@ fn check_cluster_with_pool_and_lock(archive_name: &str) {
     }
     assert_eq!(cluster.wait_for_health("ok")["pools"][0]["name"], "office");
     assert!(cluster.run("volume info clone").contains("5000"));
+    assert_eq!(cluster.run_json("upgrade status")["cluster_version"], 4);
     let data = generate_data(1, MIB);
     let error = cluster.open_volume(0, "flat").write(0, &data).unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::NotPermitted));
@@ -314,6 +315,7 @@ fn keeps_guests_of_format_version_3_through_killed_conversion_and_later_rebuild(
     cluster.run_until_success("controller rebuild --yes");
 
     assert_eq!(fetch_access(&cluster), access);
+    assert_eq!(cluster.run_json("upgrade status")["cluster_version"], 4);
     cluster.run("cluster up --detach");
     check_stale_guests(&cluster);
 }

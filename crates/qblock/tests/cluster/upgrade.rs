@@ -92,7 +92,7 @@ fn has_served_next_method(cluster: &TestCluster) -> bool {
 fn fails_no_request_during_partial_upgrade_rollback_and_finalization() {
     let cluster = TestCluster::start("--nodes 3 --quota 128MiB --groups 8 --gateways 2");
     let output = wait_until(|| cluster.run("upgrade status"), |text| !text.contains("unknown"));
-    assert!(output.contains("The cluster version is 4"), "{output}");
+    assert!(output.contains("The cluster version is 5"), "{output}");
     assert!(cluster.run("upgrade finalize --yes").contains("Nothing to finalize"));
     restart_process(&cluster, "gateway-0");
     for name in ["monitor-0", "api-0", "scheduler-0"] {
@@ -134,12 +134,12 @@ fn fails_no_request_during_partial_upgrade_rollback_and_finalization() {
 
         install_build(&cluster, "gateway-0", false);
         let line = cluster.request_reload("gateway-0");
-        assert!(line.contains("cluster_version=5 is active"), "line={line}");
+        assert!(line.contains("cluster_version=6 is active"), "line={line}");
         progress.wait_for_writes(MIB);
     });
 
     volume.verify_content();
-    cluster.assert_fails("volume create refused --size 1MiB", "needs cluster_version=5");
+    cluster.assert_fails("volume create refused --size 1MiB", "needs cluster_version=6");
     for name in &STORAGE_NAMES[..2] {
         cluster.kill_process(name);
         cluster.create_command(&format!("cluster start-process {name}")).output().unwrap();
@@ -148,7 +148,7 @@ fn fails_no_request_during_partial_upgrade_rollback_and_finalization() {
         wait_for_success(&cluster, &format!("cluster start-process {name}"));
     }
     let status = run_next_build(&cluster, "upgrade status --json").stdout;
-    assert_eq!(serde_json::from_slice::<Value>(&status).unwrap()["cluster_version"], 5);
+    assert_eq!(serde_json::from_slice::<Value>(&status).unwrap()["cluster_version"], 6);
     volume.verify_content();
 }
 

@@ -43,7 +43,7 @@ struct Client {
 
 impl Scenario {
     pub fn run(is_multi_attach: bool, steps: &str) -> Self {
-        let mut scenario = Self::default();
+        let mut scenario = Self { machine: StateMachine::with_newest_version(), ..Self::default() };
         scenario.create_volume(is_multi_attach).unwrap();
         for step in steps.split(';').map(str::trim) {
             let (command, expected_error) = match step.split_once(" !") {
