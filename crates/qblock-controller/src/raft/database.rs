@@ -63,6 +63,8 @@ impl From<redb::Error> for DatabaseError {
         match error {
             redb::Error::Corrupted(reason) => Self::Damaged(reason),
             redb::Error::Io(error) => error.into(),
+            // No release has written an earlier file format, and redb reads the version before its checksum.
+            redb::Error::UpgradeRequired(_) => Self::Damaged(error.to_string()),
             redb::Error::DatabaseAlreadyOpen => Self::Unavailable(io::Error::other(error)),
             error => Self::Io(io::Error::other(error)),
         }

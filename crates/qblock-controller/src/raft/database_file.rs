@@ -2,8 +2,9 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError};
 
+use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use qblock_protocol::guard;
 use tokio::task::spawn_blocking;
@@ -13,12 +14,13 @@ use super::storage::Backend;
 
 pub(super) struct DatabaseFile {
     directory: PathBuf,
-    database: Arc<Mutex<Database>>,
+    /// `None` once it is closed.
+    database: Arc<Mutex<Option<Database>>>,
 }
 
 impl DatabaseFile {
     pub fn new(directory: &Path, database: Database) -> Self {
-        Self { directory: directory.into(), database: Arc::new(Mutex::new(database)) }
+        Self { directory: directory.into(), database: Arc::new(Mutex::new(Some(database))) }
     }
 
     fn run_blocking(
@@ -27,7 +29,8 @@ impl DatabaseFile {
     ) -> LocalBoxFuture<'_, io::Result<()>> {
         let database = self.database.clone();
         let task = spawn_blocking(move || {
-            operation(&mut database.lock().expect("no operation follows a failed one"))
+            let mut database = database.lock().expect("no operation follows a failed one");
+            operation(database.as_mut().ok_or(redb::Error::DatabaseClosed)?)
         });
         Box::pin(async {
             task.await?.map_err(|error| match error {
@@ -62,5 +65,12 @@ impl Backend for DatabaseFile {
             }
             Ok(())
         })
+    }
+
+    fn close(&self) -> LocalBoxFuture<'_, ()> {
+        let database = self.database.clone();
+        let close_file =
+            move || drop(database.lock().unwrap_or_else(PoisonError::into_inner).take());
+        Box::pin(spawn_blocking(close_file).map(drop))
     }
 }

@@ -182,8 +182,18 @@ impl Membership {
         ProbeReply {
             report: self.peers.create_report(),
             node: ControllerAddress { name: name.clone(), address: advertised_address.clone() },
-            controllers: self.log.list_members(),
+            controllers: self.create_view(),
         }
+    }
+
+    /// Lists this controller as the leader only while it serves as one. A former leader whose disk
+    /// hangs cannot store the next term, so its Raft state stays that of a leader.
+    fn create_view(&self) -> Vec<ControllerInfo> {
+        let mut members = self.log.list_members();
+        for member in members.iter_mut().filter(|member| member.raft_id == self.peers.raft_id()) {
+            member.is_leader = self.log.get_leader_term().is_ok();
+        }
+        members
     }
 
     /// Returns the replies of the other configured or known controllers that are reachable.
@@ -208,7 +218,7 @@ impl Membership {
         replies: Vec<ProbeReply>,
     ) -> Result<Result<(), JoinRefusal>, String> {
         let (raft_id, address) = (self.peers.raft_id(), self.config.advertised_address.clone());
-        let own_view = self.log.list_members();
+        let own_view = self.create_view();
         let has_joined = {
             let mut metadata = self.log.state_store.storage().borrow_metadata();
             metadata.has_joined |=

@@ -53,7 +53,7 @@ use self::log_store::LogStore;
 use self::membership::{JoinRefusal, Membership};
 pub use self::memory::MemoryRaft;
 use self::network::{NetworkFactory, add_raft_routes};
-use self::outage::{is_state_kept_by_others, wait_before_reopening};
+use self::outage::{is_state_kept_by_others, refuse_connections_during, wait_before_reopening};
 use self::peers::Peers;
 use self::runtime::{Runtime, generate_random};
 use self::state_store::StateStore;
@@ -143,7 +143,8 @@ async fn run_in_environment(
         let error = match environment.open_state_store() {
             Ok(state_store) => {
                 is_discarded = false;
-                run_until_rollback(
+                let storage = state_store.storage().clone();
+                let error = run_until_rollback(
                     &network,
                     listener.clone(),
                     config,
@@ -151,7 +152,9 @@ async fn run_in_environment(
                     add_routes,
                     state_store,
                 )
-                .await?
+                .await?;
+                refuse_connections_during(&mut listener, storage.close()).await;
+                error
             }
             Err(error) => error,
         };
@@ -180,7 +183,7 @@ async fn run_in_environment(
     }
 }
 
-/// Also returns if the filesystem is full. The result says why the database must be opened again.
+/// Also returns if a transaction fails. The result says why the database must be opened again.
 async fn run_until_rollback(
     network: &Rc<dyn Network>,
     listener: SharedListener,
@@ -223,11 +226,11 @@ async fn run_until_rollback(
         scrub_interval.min(MAX_VERIFICATION_INTERVAL)
     };
     let wait = raft.wait(None);
-    let (mut is_superseded, mut space_error) = (false, None);
+    let (mut is_superseded, mut write_error) = (false, None);
     select! {
         biased;
         () = peers.wait_for_rollback() => {}
-        error = storage.wait_for_space_error() => space_error = Some(error),
+        error = storage.wait_for_failure() => write_error = Some(error),
         _ = wait.metrics(|metrics| metrics.running_state.is_err(), "fatal error") => {}
         () = service.serve_with_router(router, Box::new(listener)) => {}
         refusal = membership.run_maintenance() => match refusal {
@@ -240,7 +243,7 @@ async fn run_until_rollback(
         never = run_compaction(&raft, &log.state_store) => match never {},
         never = storage.run_disk_probes(get_verification_interval) => match never {},
     }
-    if let Some(error) = space_error {
+    if let Some(error) = write_error {
         raft.try_shutdown().await.ok();
         return Ok(error);
     }

@@ -42,7 +42,7 @@ pub(super) async fn is_state_kept_by_others(
 }
 
 /// A caller then tries the next controller at once, as it does after an exit.
-async fn refuse_connections_during<T>(
+pub(super) async fn refuse_connections_during<T>(
     listener: &mut dyn Listener,
     future: impl Future<Output = T>,
 ) -> T {

@@ -11,6 +11,7 @@ use std::{io, mem};
 
 use futures::future::LocalBoxFuture;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
+use qblock_disk::is_medium_error;
 use qblock_encoding::positional;
 use qblock_migration::{DiskPositions, transcode};
 use qblock_protocol::message::session::LogPosition;
@@ -75,6 +76,11 @@ pub(super) trait Backend {
     ) -> LocalBoxFuture<'_, io::Result<()>> {
         Box::pin(async { Ok(()) })
     }
+
+    /// Releases the medium after the running transaction, if any.
+    fn close(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
 }
 
 pub(super) struct Storage {
@@ -86,7 +92,8 @@ pub(super) struct Storage {
     queue: RefCell<WriteQueue>,
     /// Set while a transaction runs.
     transaction_start_time: Cell<Option<Instant>>,
-    failure_kind: SetOnce<io::ErrorKind>,
+    /// After a failed transaction the file has a gap, so no later write may succeed.
+    failure: SetOnce<Arc<io::Error>>,
 }
 
 #[derive(Default)]
@@ -96,8 +103,6 @@ struct WriteQueue {
     is_writer_running: bool,
     /// Whether a verification follows the next transaction.
     is_verification_due: bool,
-    /// After a failed transaction the file has a gap, so no later write may succeed.
-    failure: Option<Arc<io::Error>>,
 }
 
 impl Storage {
@@ -145,7 +150,7 @@ impl Storage {
             contents: RefCell::new(contents),
             queue: RefCell::default(),
             transaction_start_time: Cell::default(),
-            failure_kind: SetOnce::new(),
+            failure: SetOnce::new(),
         })
     }
 
@@ -196,17 +201,27 @@ impl Storage {
     /// two controllers would record each other's witnesses forever.
     pub fn flush_metadata(self: &Rc<Self>) {
         if self.metadata != self.durable_metadata {
-            // A failure is reported by the next write.
             self.enqueue_write(Vec::new(), Box::new(drop));
         }
     }
 
-    /// Returns once a transaction has failed for lack of space. Raft stops after any other failure.
-    pub async fn wait_for_space_error(&self) -> DatabaseError {
-        match io::Error::from(*self.failure_kind.wait().await).into() {
-            error @ DatabaseError::Unavailable(_) => error,
-            _ => std::future::pending().await,
+    /// Returns once a transaction has failed, also one that no caller waits for. The result is never
+    /// `Damaged`: only the next open can tell whether the file is.
+    pub async fn wait_for_failure(&self) -> DatabaseError {
+        let error = self.failure.wait().await;
+        match io::Error::from(error.kind()).into() {
+            space_error @ DatabaseError::Unavailable(_) => space_error,
+            _ if is_medium_error(error) => {
+                DatabaseError::Unreadable(io::Error::other(error.clone()))
+            }
+            _ => DatabaseError::Io(io::Error::other(error.clone())),
         }
+    }
+
+    /// Fails all queued and later writes, and releases the database even if a task still refers to it.
+    pub async fn close(&self) {
+        let _ = self.failure.set(Arc::new(io::Error::other("the database is closed")));
+        self.backend.close().await;
     }
 
     pub fn is_disk_hung(&self) -> bool {
@@ -244,13 +259,12 @@ impl Storage {
     async fn run_writer(self: Rc<Self>) {
         while !self.queue.borrow().callbacks.is_empty() {
             let callbacks = mem::take(&mut self.queue.borrow_mut().callbacks);
-            if self.queue.borrow().failure.is_none()
+            if !self.failure.initialized()
                 && let Err(error) = self.write_queued_mutations().await
             {
-                let _ = self.failure_kind.set(error.kind());
-                self.queue.borrow_mut().failure = Some(Arc::new(error));
+                let _ = self.failure.set(Arc::new(error));
             }
-            let failure = self.queue.borrow().failure.clone();
+            let failure = self.failure.get().cloned();
             for callback in callbacks {
                 callback(failure.clone().map_or(Ok(()), |error| Err(io::Error::other(error))));
             }

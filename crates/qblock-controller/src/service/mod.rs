@@ -168,7 +168,7 @@ impl Service {
             .add_leader_route(Leader::handle_list_outdated_clients)
             .add_leader_route(Leader::handle_fence_silent_holder);
         join4(
-            router.serve(listener),
+            router.serve_scoped(listener),
             self.run_ticks(),
             self.run_majority_checks(),
             self.run_audit_output(),
