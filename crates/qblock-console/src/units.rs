@@ -63,8 +63,21 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     if text.chars().filter(char::is_ascii_digit).count() > MAX_DURATION_DIGITS {
         return Err(format!("a duration can have at most {MAX_DURATION_DIGITS} digits"));
     }
+    if text.split(|character: char| !character.is_alphabetic()).any(|unit| unit == "M") {
+        return Err(
+            "the unit M can mean months or minutes; write month or min, as in 1month".into()
+        );
+    }
     humantime::parse_duration(&text.trim().to_lowercase())
         .map_err(|_| "expected a duration with a unit, such as 30s, 5min or 2h".into())
+}
+
+/// Formats an exact duration without an ambiguous unit, such as `1h 30min`.
+pub fn format_duration(duration: Duration) -> String {
+    let text = humantime::format_duration(duration).to_string();
+    let parts =
+        text.split(' ').map(|it| if it.ends_with('m') { format!("{it}in") } else { it.into() });
+    parts.collect::<Vec<_>>().join(" ")
 }
 
 pub fn convert_to_unix_seconds(time: SystemTime) -> u64 {
@@ -156,7 +169,8 @@ mod tests {
     use std::time::Duration;
 
     use super::{
-        parse_address, parse_count, parse_duration, parse_fraction, parse_label, parse_size,
+        format_duration, parse_address, parse_count, parse_duration, parse_fraction, parse_label,
+        parse_size,
     };
 
     #[test]
@@ -202,6 +216,24 @@ mod tests {
     fn requires_unit_in_duration() {
         assert_eq!(parse_duration(" 10 S"), Ok(Duration::from_secs(10)));
         assert!(parse_duration("10").is_err());
+    }
+
+    #[test]
+    fn rejects_unit_that_can_mean_months_or_minutes() {
+        for text in ["1M", " 6 M\r\n", "1y6M", "1M 2d", "1.5M", "1H30M"] {
+            let error = parse_duration(text).expect_err(text);
+            assert!(error.contains("months or minutes"), "text={text:?} error={error}");
+        }
+        for (text, expected_seconds) in [("1MIN", 60), ("1m", 60), ("1 Month", 2_630_016)] {
+            assert_eq!(parse_duration(text), Ok(Duration::from_secs(expected_seconds)));
+        }
+    }
+
+    #[test]
+    fn formats_duration_that_parses_to_same_value() {
+        for text in ["1min", "1h 30min 5s 2ms", "1month 7days"] {
+            assert_eq!(format_duration(parse_duration(text).unwrap()), text);
+        }
     }
 
     #[test]

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use humantime::format_duration;
 use qblock_client::admin::{Admin, NodeSummary, Status};
 use qblock_protocol::labels::is_same_host;
 use qblock_protocol::message::control::{AdminCommand, HoldScope, ProcessReport};
@@ -14,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::GlobalOptions;
 use super::maintenance_links::{Voters, check_links, probe_all_links};
-use crate::units::{parse_duration, parse_label};
+use crate::units::{format_duration, parse_duration, parse_label};
 
 /// Time within which a new leader receives the reports of the running controllers.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);

@@ -9,7 +9,9 @@ use qblock_protocol::message::control::{AdminCommand, PoolCommand};
 
 use super::GlobalOptions;
 use crate::output::format_table;
-use crate::units::{format_estimate, format_size, parse_duration, parse_name, parse_size};
+use crate::units::{
+    format_duration, format_estimate, format_size, parse_duration, parse_name, parse_size,
+};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -61,13 +63,29 @@ impl Command {
                 for command in commands.into_iter().flatten() {
                     admin.run_command(AdminCommand::Pool { name: pool.clone(), command }).await?;
                 }
-                return options.output.print_confirmation(format!("Changed pool {pool:?}."));
+                let values = [
+                    quota.map(describe_quota),
+                    trash_retention.map(|retention| match retention {
+                        Duration::ZERO => "no trash".into(),
+                        _ => format!("a trash retention of {}", format_duration(retention)),
+                    }),
+                ];
+                let values = Vec::from_iter(values.into_iter().flatten()).join(" and ");
+                let confirmation = format!("Changed pool {pool:?}. It has {values}.");
+                return options.output.print_confirmation(confirmation);
             }
             Self::Delete { pool } => (pool, PoolCommand::Delete, "Deleted"),
         };
         let confirmation = format!("{confirmation} pool {name:?}.");
         admin.run_command(AdminCommand::Pool { name, command }).await?;
         options.output.print_confirmation(confirmation)
+    }
+}
+
+fn describe_quota(quota_bytes: u64) -> String {
+    match quota_bytes {
+        0 => "no quota".into(),
+        _ => format!("a quota of {}", format_size(quota_bytes)),
     }
 }
 

@@ -8,7 +8,7 @@ use qblock_client::admin::ScheduleStatus;
 
 use super::GlobalOptions;
 use crate::output::{format_table, format_timestamp};
-use crate::units::{format_estimate, parse_duration, parse_name};
+use crate::units::{format_duration, format_estimate, parse_duration, parse_name};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -45,7 +45,10 @@ impl Command {
             }
             Self::Create { schedule, pool, every, keep } => {
                 admin.create_schedule(&schedule, &pool, every, keep).await?;
-                format!("Created schedule {schedule:?}.")
+                let period = format_duration(every);
+                format!(
+                    "Created schedule {schedule:?}. It takes a snapshot every {period}, and keeps {keep}."
+                )
             }
             Self::Delete { schedule } => {
                 admin.delete_schedule(&schedule).await?;
