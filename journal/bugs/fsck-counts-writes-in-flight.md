@@ -1,6 +1,7 @@
 # fsck counts writes in flight
 
 Found by an independent model-run test of the data path. It was a regression of [counting pending records](unforced-remove-loses-last-copy.md).
+**The fix below is [undone](fsck-ignores-unmarked-write.md),** because it hid acknowledged writes.
 
 ## Symptom and cause
 

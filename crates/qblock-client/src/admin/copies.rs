@@ -40,6 +40,14 @@ impl BlockCopies {
             .filter(move |copy| copy.class == CopyClass::Required && copy.key.layer_id == layer_id)
     }
 
+    /// Marks the selected records as committed. An absent member's vote can have committed a record
+    /// that one other has, and an acknowledgement precedes the commit marks.
+    pub fn assume_committed(&mut self, is_selected: impl Fn(Record) -> bool) {
+        for (_, CopyReport { state, .. }) in &mut self.0 {
+            state.is_committed |= is_selected(state.record);
+        }
+    }
+
     /// Returns the newest payload or tombstone record of each layer that is known to be committed.
     ///
     /// Surplus and cached copies are no evidence, because they outlive a purged tombstone (R10).

@@ -16,7 +16,8 @@ pub struct BlockLocation {
     /// The volume that stores the block: a parent, if a clone has not written it.
     pub volume: String,
     pub layer_id: LayerId,
-    /// `ATTACH_EPOCH.SEQUENCE` of the committed record; `None` if the block is unwritten.
+    /// `ATTACH_EPOCH.SEQUENCE` of the committed record; `None` if the block is unwritten. While a member
+    /// is unreachable, it is the newest record of the others, which that member may have voted for.
     pub version: Option<String>,
     /// Whether the committed record is a tombstone, which has no payload.
     pub is_discarded: bool,
@@ -73,11 +74,8 @@ impl Admin {
         block_index: BlockIndex,
     ) -> Result<BlockLocation, AdminError> {
         let request = LocateBlock { volume_id: volume.volume_id, block_index };
-        let (copies, unreachable_node_ids) =
+        let (mut copies, unreachable_node_ids) =
             self.collect_copies(&self.list_node_ids(), &request).await;
-        let (layer_id, record) = (copies.find_committed_records().into_iter())
-            .rfind(|&(layer_id, _)| volume.is_in_chain(layer_id, top_layer_id))
-            .unwrap_or((top_layer_id, Record::ABSENT));
         let state = self.cluster.state();
         let group_id =
             compute_group_id(volume.volume_id, block_index.to_stripe_index(), state.group_count());
@@ -87,6 +85,12 @@ impl Admin {
         let is_reachable = |member: &&Member| {
             !unreachable_node_ids.contains(&member.node_id) && !state.is_member_lost(**member)
         };
+        if !group.members.iter().all(|member| is_reachable(&member)) {
+            copies.assume_committed(|record| record.kind != RecordKind::Absent);
+        }
+        let (layer_id, record) = (copies.find_committed_records().into_iter())
+            .rfind(|&(layer_id, _)| volume.is_in_chain(layer_id, top_layer_id))
+            .unwrap_or((top_layer_id, Record::ABSENT));
         if record == Record::ABSENT && !is_majority(group.members.iter().filter(is_reachable)) {
             return Err(AdminError::BlockUnknown { replica_set });
         }

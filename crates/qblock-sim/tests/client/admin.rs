@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use qblock_client::admin::{AdminError, CopyChecker, NodeState};
-use qblock_protocol::GroupId;
 use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::control::{GetStatus, NodeCommand, VolumeCommand};
+use qblock_protocol::{BlockIndex, GroupId};
 use qblock_sim::{ClusterOptions, Message, RuleAction, wait_until};
 use tokio::time::sleep;
 
@@ -39,7 +39,7 @@ fn checks_new_members_after_all_three_have_moved() {
 }
 
 #[test]
-fn counts_write_in_flight_as_below_quorum_only_for_removal_of_absent_member() {
+fn counts_record_on_one_member_as_below_quorum_while_another_is_absent() {
     run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
         cluster.wait_until_healed().await;
@@ -60,9 +60,55 @@ fn counts_write_in_flight_as_below_quorum_only_for_removal_of_absent_member() {
         let (_, (report, removal_result)) =
             tokio::join!(biased; write_data(&volume, 0, 2 * BLOCK, 2), check_copies);
 
-        assert_eq!((report.counts.block_count, report.counts.below_quorum_count), (1, 0));
+        assert_eq!((report.counts.block_count, report.counts.below_quorum_count), (2, 2));
         let message = removal_result.unwrap_err().to_string();
         assert!(message.contains("2 blocks have fewer than two"), "message={message}");
+    });
+}
+
+#[test]
+fn reports_acknowledged_write_without_commit_mark_that_one_reachable_member_has() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        let admin = cluster.connect_admin();
+        let locate = async || admin.locate_block("disk", None, BlockIndex::ZERO).await.unwrap();
+        let old_version = locate().await.version;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            let is_between = |first, second| message.is_from(first) && message.is_to(second);
+            (message.is_to("node-2") && message.is_request::<Accept>())
+                || is_between("node-1", "node-2")
+                || is_between("node-2", "node-1")
+                || is_between("node-0", "node-2")
+        });
+        write_data(&volume, 0, BLOCK, 2).await;
+        cluster.kill_process("node-0");
+        cluster.network().add_rule(RuleAction::Drop, |message| message.is_from("first"));
+
+        let report = admin.check_copies(|_, _| {}).await.unwrap();
+
+        assert_eq!(report.counts.below_quorum_count, 1, "report={report:?}");
+        assert_ne!(locate().await.version, old_version);
+    });
+}
+
+#[test]
+fn counts_no_copy_of_rebooted_member_until_it_is_confirmed() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        cluster.kill_process("node-0");
+        cluster.reboot_machine("node-1");
+        cluster.start_process("node-1");
+        sleep(Duration::from_secs(10)).await;
+        let admin = cluster.connect_admin();
+
+        let report = admin.check_copies(|_, _| {}).await.unwrap();
+        assert_eq!(report.counts.below_quorum_count, 1, "report={report:?}");
+
+        cluster.confirm_node("node-1").await;
+        let report = admin.check_copies(|_, _| {}).await.unwrap();
+        assert_eq!((report.counts.below_quorum_count, report.unchecked_group_count), (0, 0));
     });
 }
 

@@ -13,14 +13,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::control::{ClientAction, ControlError};
-use qblock_protocol::message::inspect::{CopyReport, LocateBlock};
+use qblock_protocol::message::inspect::{GetNodeReport, LocateBlock};
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
-    GroupId, LayerId, Liveness, NodeId, NodeMode, PayloadStatus, QUORUM_SIZE, REPLICA_COUNT,
-    Record, RecordKind, Revision, VolumeId,
+    GroupId, LayerId, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Record, RecordKind,
+    Revision, VolumeId,
 };
 use serde::Serialize;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub use self::counts::BlockCounts;
 use self::scan::{GroupScan, ListingFailed};
@@ -31,6 +31,8 @@ use super::{Admin, AdminError};
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
 /// The same for the second member and a pending record.
 const PENDING_CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
+/// Time in which a node that has just started is confirmed, if its partners run.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
 /// More findings than this in one group cannot stem from writes in flight, and count unconfirmed.
 const MAX_SUSPECTS_PER_GROUP: usize = 256;
 const MIN_CONCURRENT_GROUPS: usize = 32;
@@ -56,7 +58,24 @@ impl Admin {
         self.check_action(ClientAction::InspectCluster).await?;
         let group_count = self.fetch_state().await?.group_count();
         let group_ids = (0..group_count).map(GroupId::new).collect();
-        Ok(self.verify_groups(group_ids, None, report_progress).await)
+        let unconfirmed_node_ids = self.list_unconfirmed_nodes().await;
+        Ok(self.verify_groups(group_ids, unconfirmed_node_ids, report_progress).await)
+    }
+
+    /// Lists the nodes that do not vote after a reboot, so that no read can use their copies (R9).
+    async fn list_unconfirmed_nodes(&self) -> Vec<NodeId> {
+        let (mut node_ids, deadline) = (self.list_node_ids(), Instant::now() + START_TIMEOUT);
+        loop {
+            let calls = node_ids.iter().map(|&it| self.cluster.call_node(it, &GetNodeReport));
+            let mut reports = join_all(calls).await.into_iter();
+            node_ids.retain(|_| {
+                matches!(reports.next(), Some(Ok(report)) if report.unconfirmed_group_count > 0)
+            });
+            if node_ids.is_empty() || Instant::now() >= deadline {
+                return node_ids;
+            }
+            sleep(CONFIRMATION_DELAY).await;
+        }
     }
 
     /// Fails unless each block in the groups of the node `name` has two intact copies on the other
@@ -75,7 +94,7 @@ impl Admin {
         let reason = if node.liveness == Liveness::Up && !group_ids.is_empty() {
             "it is up; run `qblock node drain` and wait until it is drained".to_owned()
         } else {
-            let report = self.verify_groups(group_ids, Some(node.node_id), report_progress).await;
+            let report = self.verify_groups(group_ids, vec![node.node_id], report_progress).await;
             match (report.counts.below_quorum_count, report.unchecked_group_count) {
                 (0, 0) => return Ok(()),
                 (block_count, group_count) => format!(
@@ -90,19 +109,16 @@ impl Admin {
     async fn verify_groups(
         &self,
         group_ids: Vec<GroupId>,
-        ignored_node_id: Option<NodeId>,
+        ignored_node_ids: Vec<NodeId>,
         report_progress: impl Fn(u32, u32),
     ) -> FsckReport {
         let group_count = group_ids.len() as u32;
         let checker = CopyChecker {
             is_payload_verified: true,
-            pending_policy: match ignored_node_id {
-                Some(_) => PendingPolicy::All,
-                None => PendingPolicy::WithoutIntactPayload,
-            },
+            counts_pending_records: true,
             ..CopyChecker::new(self)
         };
-        checker.unreachable_node_ids.borrow_mut().extend(ignored_node_id);
+        checker.unreachable_node_ids.borrow_mut().extend(ignored_node_ids);
         let concurrency =
             self.list_node_ids().len().clamp(MIN_CONCURRENT_GROUPS, MAX_CONCURRENT_GROUPS);
         let mut results = stream::iter(group_ids)
@@ -131,23 +147,12 @@ pub struct GroupCheck {
     pub volumes: BTreeMap<VolumeId, BlockCounts>,
 }
 
-/// Which pending payload records count as committed while a member is absent, whose vote can have
-/// committed a record that one other has.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum PendingPolicy {
-    None,
-    /// An intact one is a write in flight: one with two votes is acknowledged only after both voters
-    /// have its commit mark. The reachable members can also resolve it.
-    WithoutIntactPayload,
-    /// For the irreversible removal of the absent member.
-    All,
-}
-
 /// Compares the copies that the members of single groups hold.
 pub struct CopyChecker<'a> {
     admin: &'a Admin,
     is_payload_verified: bool,
-    pending_policy: PendingPolicy,
+    /// Whether a pending record counts as committed while a member is absent.
+    counts_pending_records: bool,
     /// Nodes that have failed a call. They are not asked again, so a paused one costs one timeout.
     unreachable_node_ids: RefCell<BTreeSet<NodeId>>,
 }
@@ -165,7 +170,7 @@ impl<'a> CopyChecker<'a> {
         Self {
             admin,
             is_payload_verified: false,
-            pending_policy: PendingPolicy::None,
+            counts_pending_records: false,
             unreachable_node_ids: RefCell::default(),
         }
     }
@@ -251,7 +256,7 @@ impl<'a> CopyChecker<'a> {
 
     /// Returns whether a pending record on one of `node_ids` can count as committed.
     fn should_count_pending_records(&self, node_ids: &[NodeId]) -> bool {
-        self.pending_policy != PendingPolicy::None && node_ids.len() < REPLICA_COUNT
+        self.counts_pending_records && node_ids.len() < REPLICA_COUNT
     }
 
     /// Returns no record of a deleted volume, and all records of one that is newer than the state.
@@ -262,11 +267,8 @@ impl<'a> CopyChecker<'a> {
         node_ids: &[NodeId],
     ) -> BTreeMap<LayerId, Record> {
         let mut copies = BlockCopies(copies.0.clone());
-        for (_, CopyReport { state, .. }) in &mut copies.0 {
-            state.is_committed |= self.should_count_pending_records(node_ids)
-                && state.record.kind == RecordKind::Payload
-                && (self.pending_policy == PendingPolicy::All
-                    || state.payload_status != PayloadStatus::Present);
+        if self.should_count_pending_records(node_ids) {
+            copies.assume_committed(|record| record.kind == RecordKind::Payload);
         }
         let state = self.admin.cluster.state();
         match state.get_volume(volume_id) {
