@@ -136,10 +136,12 @@ async fn check_unchanged(admin: &Admin, source: &Volume, entry: &VolumeEntry) ->
     if source.is_read_only() {
         return Ok(());
     }
-    // No write or revert is possible without a new attach epoch.
+    // A snapshot also raises the attach epoch, but changes no content.
+    let get_content_version =
+        |it: &VolumeEntry| (it.volume_id, it.writer_epoch, it.revert_revision);
     let current = admin.fetch_volume(&entry.name).await?;
     ensure!(
-        (current.volume_id, current.attach_epoch) == (entry.volume_id, entry.attach_epoch),
+        get_content_version(&current) == get_content_version(entry),
         "the volume may have changed during the export; run the command again"
     );
     Ok(())

@@ -228,6 +228,26 @@ fn leaves_stream_incomplete_when_volume_is_written_during_export() {
 }
 
 #[test]
+fn exports_idle_volume_across_snapshots_but_not_across_revert() {
+    let cluster = start_cluster_with_imported_volume();
+    let (mut export, mut output) = start_stalled_export(&cluster, "disk");
+
+    cluster.run("snapshot create disk@first");
+    cluster.run("snapshot create disk@second");
+    cluster.run("snapshot delete disk@first --yes");
+
+    let mut actual = Vec::new();
+    output.read_to_end(&mut actual).unwrap();
+    assert!(export.0.wait().unwrap().success());
+    assert!(actual == generate_data(1, 8 * MIB)[1..]);
+
+    let (mut export, mut output) = start_stalled_export(&cluster, "disk");
+    cluster.run("snapshot revert disk@second --yes --force");
+    output.read_to_end(&mut Vec::new()).unwrap();
+    assert_eq!(export.0.wait().unwrap().code(), Some(1));
+}
+
+#[test]
 fn fails_export_of_volume_that_grew_while_destination_was_opened() {
     let cluster = start_cluster_with_imported_volume();
     cluster.run_script("mkfifo pipe");
