@@ -27,6 +27,7 @@ const MAX_CONCURRENT_VOLUMES: usize = 64;
 /// A volume that is still due after an attempt is tried again this often in a period.
 const ATTEMPTS_PER_PERIOD: u32 = 20;
 const MAX_RETRY_DELAY: Duration = Duration::from_mins(1);
+const MAX_PURGE_RETRY_DELAY: Duration = Duration::from_hours(1);
 
 struct Scheduler {
     admin: Admin,
@@ -114,6 +115,12 @@ impl Scheduler {
                 let period = Duration::from_secs(schedule.period_seconds);
                 retry_delay = retry_delay.min(period / ATTEMPTS_PER_PERIOD);
             }
+            // The leader refuses a purge until it has measured the retention, which can take days.
+            if let Some(trash) = &volume.trash {
+                let overdue_seconds =
+                    read_unix_seconds().saturating_sub(trash.expires_unix_seconds);
+                retry_delay = Duration::from_secs(overdue_seconds + 1).min(MAX_PURGE_RETRY_DELAY);
+            }
             self.list_creations(state, volume).collect()
         });
         self.run_commands(volume_id, creations).await;
@@ -164,8 +171,7 @@ impl Scheduler {
         let is_due = move |&(name, schedule): &(&String, &Schedule)| {
             let newest_name = volume.iter_scheduled_snapshots(name).last().map(|it| &it.name);
             let due_name = schedule.format_due_name(name, volume, unix_seconds);
-            (due_name.is_some() || unix_seconds < schedule.created_unix_seconds)
-                && (due_name.is_none() || newest_name != due_name.as_ref())
+            due_name.is_some_and(|due_name| newest_name != Some(&due_name))
                 && !self.paused_names.borrow().contains(name)
         };
         (iter_schedules(state, volume).filter(is_due)).map(|(name, _)| {
@@ -193,7 +199,8 @@ fn list_deletions(
     parents: &BTreeSet<Parent>,
 ) -> Vec<ProtectionCommand> {
     if let Some(trash) = volume.trash.as_ref().filter(|_| !volume.is_deleting()) {
-        let is_expired = trash.expires_unix_seconds <= read_unix_seconds();
+        // The deletion can have been at the end of its second.
+        let is_expired = trash.expires_unix_seconds < read_unix_seconds();
         return Vec::from_iter(
             is_expired.then_some(ProtectionCommand::Purge { requires_expiry: true }),
         );

@@ -98,8 +98,10 @@ fn summarize_schedule(
     let snapshot_times = Vec::from_iter(volumes.iter().map(|volume| {
         volume.iter_scheduled_snapshots(name).last().map(|snapshot| snapshot.created_unix_seconds)
     }));
+    // A time in the future stems from a wrong clock, and is no more recent than one in the past.
+    let compute_age = |time: u64| time.abs_diff(unix_seconds);
     let is_overdue = |time: &&Option<u64>| {
-        time.unwrap_or(0).max(created_unix_seconds) + 2 * period_seconds < unix_seconds
+        time.iter().chain([&created_unix_seconds]).all(|&it| compute_age(it) > 2 * period_seconds)
     };
     let due_times =
         volumes.iter().map(|volume| schedule.compute_due_time(name, volume, unix_seconds));
@@ -110,8 +112,7 @@ fn summarize_schedule(
         keep_count,
         volume_count: volumes.len(),
         last_snapshot_unix_seconds: snapshot_times.iter().flatten().max().copied(),
-        snapshot_age_seconds: (snapshot_times.iter().flatten().min())
-            .map(|&time| unix_seconds.saturating_sub(time)),
+        snapshot_age_seconds: snapshot_times.iter().flatten().copied().map(compute_age).max(),
         overdue_volume_count: snapshot_times.iter().filter(is_overdue).count(),
         next_unix_seconds: due_times.min().map(|time| time + period_seconds),
         pause_reason: None,
@@ -134,4 +135,43 @@ fn explain_pause(status: &Status, state: &ClusterState, pool_name: &str) -> Opti
             "the pool has used {MAX_QUOTA_PERCENT}% of its quota; free space or raise the quota"
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::{
+        ClusterState, Revision, Schedule, Snapshot, SnapshotCreator, StateUpdate, VolumeEntry,
+    };
+
+    use super::summarize_schedule;
+
+    const NOW: u64 = 1_800_000_000;
+    const FUTURE: u64 = NOW + 86_400;
+
+    /// Returns the overdue count and the age, for a period of 60 s and one volume.
+    fn assess_times(schedule_seconds: u64, snapshot_seconds: Option<u64>) -> (usize, Option<u64>) {
+        let snapshots = Vec::from_iter(snapshot_seconds.map(|created_unix_seconds| Snapshot {
+            name: "often-20270115T080000Z".into(),
+            creator: SnapshotCreator::Scheduler,
+            created_unix_seconds,
+            ..Snapshot::default()
+        }));
+        let (revision, pool) = (Revision::new(1), Some("show".into()));
+        let volume = VolumeEntry { revision, pool, snapshots, ..VolumeEntry::default() };
+        let update =
+            StateUpdate { revision, volumes: vec![volume.into()], ..StateUpdate::default() };
+        let schedule =
+            Schedule { period_seconds: 60, keep_count: 1, created_unix_seconds: schedule_seconds };
+        let status =
+            summarize_schedule(&ClusterState::from(update), "show", "often", &schedule, NOW);
+        (status.overdue_volume_count, status.snapshot_age_seconds)
+    }
+
+    #[test]
+    fn takes_no_time_in_future_for_recent() {
+        assert_eq!(assess_times(FUTURE, None), (1, None));
+        assert_eq!(assess_times(0, Some(FUTURE)), (1, Some(86_400)));
+        assert_eq!(assess_times(FUTURE, Some(NOW - 60)), (0, Some(60)));
+        assert_eq!(assess_times(NOW + 5, None), (0, None));
+    }
 }

@@ -1,6 +1,6 @@
 //! The changes that a leader can make, and their results. Of these, only `Output` is stored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_audit::Event;
 use qblock_protocol::message::control::{
@@ -16,7 +16,7 @@ use qblock_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{AccessChange, Survey};
+use super::{AccessChange, Survey, TrashKey};
 
 /// `sender` is the node that sent a request, or `None` for an administrator.
 #[derive(Clone, Debug)]
@@ -141,6 +141,8 @@ pub(crate) enum Command {
     RaiseClusterVersion(ClusterVersion),
     /// Records the remaining seconds of each hold, unless it was replaced. Zero ends it.
     CountDownHolds(Vec<(Hold, u64)>),
+    /// Replaces the seconds that each volume is known to have been in the trash.
+    RecordTrashAges(BTreeMap<TrashKey, u64>),
     /// An operator's command, with the name in the caller's certificate.
     AdministerAs {
         author_name: String,

@@ -57,6 +57,7 @@ use self::node::Registration;
 use self::released_names::NameRelease;
 pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds, fence_volume};
 use self::results::RecentResults;
+pub(crate) use self::trash::{TrashKey, get_trash_key};
 
 define_state_machine! {
     last_node_id: NodeId,
@@ -93,6 +94,8 @@ define_state_machine! {
     /// The lines that no leader is known to have written, by their sequence.
     audit_lines: BTreeMap<u64, String>,
     last_audit_sequence: u64,
+    /// Seconds that leaders have measured since each deletion.
+    trash_ages: BTreeMap<TrashKey, u64>,
 }
 
 impl StateMachine {
@@ -191,6 +194,7 @@ impl StateMachine {
                 return self.apply_authored_request(author_name, request);
             }
             Command::CountDownHolds(holds) => self.count_down_holds(holds),
+            Command::RecordTrashAges(ages) => self.trash_ages = ages,
             Command::StartHistory(history_id) => self.start_history(history_id),
             Command::CheckHistory { node_name, history } => {
                 self.check_history(&node_name, history)?

@@ -106,7 +106,7 @@ impl StateMachine {
             return Err(ControlError::ScheduleNotFound { name });
         };
         let is_missing = |due_name: &String| {
-            let mut snapshots = volume.iter_scheduled_snapshots(&name);
+            let mut snapshots = volume.iter_live_snapshots();
             volume.is_scheduled() && snapshots.all(|snapshot| snapshot.name != *due_name)
         };
         match schedule.format_due_name(&name, &volume, context.unix_seconds).filter(is_missing) {

@@ -6,7 +6,7 @@ use qblock_protocol::message::control::{
     ControlError, OpenTarget, ReceivedSnapshot, ReceivedVolume,
 };
 use qblock_protocol::{
-    ClaimState, Holder, LayerId, Receive, Replica, Snapshot, VolumeEntry, guard,
+    ClaimState, ClusterVersion, Holder, LayerId, Receive, Replica, Snapshot, VolumeEntry, guard,
 };
 use shell_words::quote;
 
@@ -131,6 +131,8 @@ impl StateMachine {
         volume.snapshots.push(snapshot);
         self.start_layer(&mut volume);
         self.end_receive(&mut volume, keeps_head);
+        volume.is_unwritten_since_receive =
+            volume.replica.is_none() && self.cluster().cluster_version() >= ClusterVersion::V5;
         volume.replica = volume.replica.map(|current| replica.unwrap_or(current));
         Ok(self.publish_volume(volume))
     }

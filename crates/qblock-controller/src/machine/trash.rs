@@ -1,14 +1,26 @@
 //! Deleted volumes that can be restored.
 
 use qblock_protocol::message::control::{ControlError, OpenTarget};
-use qblock_protocol::{ClaimState, Trash, VolumeEntry, guard};
+use qblock_protocol::{ClaimState, Revision, Trash, VolumeEntry, VolumeId, guard};
 
 use super::access::check_closed;
 use super::catalog::CommandContext;
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::ensure_argument;
 
+/// Identifies one deletion of a volume, which can be restored and deleted again.
+pub(crate) type TrashKey = (VolumeId, Revision);
+
+pub(crate) fn get_trash_key(volume: &VolumeEntry) -> TrashKey {
+    (volume.volume_id, volume.revert_revision)
+}
+
 impl StateMachine {
+    /// Returns the recorded seconds in the trash, which a rebuild resets to zero.
+    pub fn get_trash_age(&self, key: TrashKey) -> u64 {
+        self.trash_ages.get(&key).copied().unwrap_or(0)
+    }
+
     /// Moves `volume` to the trash if its pool has one, and else begins its deletion.
     pub(super) fn delete_or_trash_volume(
         &mut self,

@@ -252,6 +252,10 @@ impl Leader {
                      revokes it"
                 );
             }
+            AdminCommand::Protection {
+                volume_id,
+                command: ProtectionCommand::Purge { requires_expiry: true },
+            } => self.check_trash_expired(*volume_id).await?,
             // An ID can be issued for a gateway that is not running now.
             AdminCommand::Volume {
                 command: VolumeCommand::Attach { gateway_name, .. }, ..

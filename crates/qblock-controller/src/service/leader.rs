@@ -19,6 +19,7 @@ use super::process::ProcessReports;
 use super::resolution::ResolutionTracker;
 use super::session::Sessions;
 use super::traffic::TrafficHistory;
+use super::trash_ages::TrashStarts;
 use super::{HandlerError, HandlerResult, Replica, wait_for_majority};
 use crate::machine::{Command, Output, StateMachine};
 
@@ -36,6 +37,7 @@ pub(super) struct Leader {
     pub traffic: RefCell<TrafficHistory>,
     pub links: RefCell<LinkMonitor>,
     pub hold_deadlines: RefCell<HoldDeadlines>,
+    pub trash_starts: RefCell<TrashStarts>,
     pub resolution: RefCell<ResolutionTracker>,
     pub omitted_volumes: RefCell<OmittedVolumes>,
     /// Address of each node that was refused because the state is lost, by name.
@@ -67,6 +69,7 @@ impl Leader {
             traffic: RefCell::default(),
             links: RefCell::default(),
             hold_deadlines: RefCell::default(),
+            trash_starts: RefCell::default(),
             resolution: RefCell::default(),
             omitted_volumes: RefCell::default(),
             refused_addresses: RefCell::default(),

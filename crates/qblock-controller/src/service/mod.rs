@@ -32,6 +32,7 @@ mod status;
 mod survey;
 mod tick;
 mod traffic;
+mod trash_ages;
 mod updates;
 mod upgrade;
 

@@ -25,6 +25,7 @@ impl Leader {
             Self::plan_witness_lists,
             Self::plan_volume_adoption,
             Self::plan_hold_countdown,
+            Self::plan_trash_ages,
             Self::plan_distributed_revision,
             Self::plan_fence_publication,
             Self::plan_mark_clearing,

@@ -33,6 +33,9 @@ pub const CONTROLLER_NAMES: [&str; 3] = ["controller-0", "controller-1", "contro
 thread_local! {
     /// The value in the `cluster.toml` of the running test.
     pub static GROUP_COUNT: Cell<u32> = const { Cell::new(16) };
+    /// How far the controllers' wall clock is ahead.
+    pub static CLOCK_OFFSET: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static START_TIME: Instant = Instant::now();
 }
 
 pub async fn run_test(test: impl Future<Output = ()>) {
@@ -436,6 +439,7 @@ fn start_controllers(
     GROUP_COUNT.set(group_count);
     let config = ServiceConfig {
         new_history_id: HistoryId::new(rand::random()),
+        read_unix_time: Some(|| START_TIME.with(Instant::elapsed) + CLOCK_OFFSET.get()),
         ..ServiceConfig::new(node_count, group_count)
     };
     let log = MemoryLog::new(config, CONTROLLER_NAMES);

@@ -14,4 +14,5 @@ mod node;
 mod placement;
 mod raft;
 mod recovery;
+mod trash;
 mod updates;

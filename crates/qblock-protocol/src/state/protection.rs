@@ -17,6 +17,12 @@ pub struct Trash {
     pub expires_unix_seconds: u64,
 }
 
+impl Trash {
+    pub fn get_retention_seconds(&self) -> u64 {
+        self.expires_unix_seconds.saturating_sub(self.deleted_unix_seconds)
+    }
+}
+
 /// The process that has created a snapshot, and may delete it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotCreator {

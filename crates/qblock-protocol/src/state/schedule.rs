@@ -36,7 +36,8 @@ impl Schedule {
     }
 
     /// Returns the name of the snapshot that `volume` must have at `unix_seconds`, which contains the start
-    /// of its period. Returns `None` until the volume is first due.
+    /// of its period. Returns `None` until the volume is first due. A creation in the future had a wrong
+    /// clock, and delays nothing.
     pub fn format_due_name(
         &self,
         name: &str,
@@ -45,14 +46,26 @@ impl Schedule {
     ) -> Option<String> {
         let due_seconds = self.compute_due_time(name, volume, unix_seconds);
         let timestamp = format_name_timestamp(due_seconds - due_seconds % self.period_seconds);
-        (due_seconds >= self.created_unix_seconds).then(|| format!("{name}-{timestamp}"))
+        let is_new = (due_seconds + 1..=unix_seconds).contains(&self.created_unix_seconds);
+        (!is_new).then(|| format!("{name}-{timestamp}"))
     }
 }
 
 impl VolumeEntry {
     /// Returns whether the schedules of the volume's pool apply to it. A replica has its source's snapshots.
     pub fn is_scheduled(&self) -> bool {
-        self.trash.is_none() && self.replica.is_none() && !self.is_incomplete && !self.is_deleting()
+        self.trash.is_none()
+            && self.replica.is_none()
+            && !self.is_incomplete
+            && !self.is_deleting()
+            && !self.can_continue_chain()
+    }
+
+    /// Returns whether a received snapshot holds the head's content. The chain's next stream can have
+    /// any name, so a schedule must not give one to that older content.
+    fn can_continue_chain(&self) -> bool {
+        self.is_unwritten_since_receive
+            && self.iter_live_snapshots().any(|snapshot| snapshot.origin.is_some())
     }
 
     /// Iterates over the live snapshots of the schedule `name`, the oldest first.

@@ -142,6 +142,9 @@ pub struct VolumeEntry {
     /// Set if a mirror has created the volume. See [`Self::compute_lineage_id`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub lineage_id: Option<u64>,
+    /// Set from the end of a stream's receive until another writer attaches.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_unwritten_since_receive: bool,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

@@ -79,6 +79,7 @@ impl StateMachine {
             mark_destination_stale(&mut volume);
             volume.writer_revision = self.state.get_next_revision();
         }
+        volume.is_unwritten_since_receive &= volume.receive.is_some();
         if !request.keeps_epoch {
             self.raise_attach_epoch(&mut volume);
             (volume.holder, volume.writer_epoch) = (Some(request.holder), volume.attach_epoch);

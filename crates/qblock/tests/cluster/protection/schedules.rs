@@ -7,6 +7,7 @@ use std::path::Path;
 use qblock_protection::read_unix_seconds;
 use qblock_protocol::format_name_timestamp;
 
+use super::streams::{receive_stream, send_stream};
 use super::{SMALL_CLUSTER, list_snapshot_names, write_data};
 use crate::support::{KillOnDrop, MIB, TestCluster, wait_until};
 
@@ -49,6 +50,28 @@ fn keeps_newest_own_snapshots_with_two_schedulers_and_pauses_near_quota() {
     wait_until(|| cluster.run_json("trash list"), |trash| trash.as_array().unwrap().is_empty());
     cluster.run("schedule delete often");
     assert!(list_snapshot_names(&cluster, "disk").len() >= 2);
+}
+
+#[test]
+fn takes_no_snapshot_of_received_volume_until_it_is_written() {
+    let cluster = TestCluster::start(SMALL_CLUSTER);
+    cluster.run("pool create show");
+    cluster.run("volume create disk --size 1MiB --pool show");
+    cluster.run("snapshot create disk@full");
+    receive_stream(&cluster, "restored --pool show", &send_stream(&cluster, "disk@full")).unwrap();
+    write_data(&cluster, "disk", 0, MIB);
+    cluster.run("schedule create often --pool show --every 10s --keep 100");
+    let count_snapshots = |name| list_snapshot_names(&cluster, name).len();
+
+    // Every volume is due once between two snapshots of another.
+    wait_until(|| count_snapshots("disk"), |&count| count >= 3);
+
+    assert_eq!(list_snapshot_names(&cluster, "restored"), ["full"]);
+    let name = list_snapshot_names(&cluster, "disk").pop().unwrap();
+    let increment = send_stream(&cluster, &format!("disk@{name} --from disk@full"));
+    receive_stream(&cluster, "restored", &increment).unwrap();
+    write_data(&cluster, "restored", 0, MIB);
+    wait_until(|| count_snapshots("restored"), |&count| count >= 3);
 }
 
 /// Starts a scheduler whose wall clock has the offset that `offset_path` contains at each reading.
