@@ -10,7 +10,7 @@ use qblock_protocol::message::control::{
     Connections, ControlError, DeclineRelease, DeferSeal, HolderAction, HolderRequest,
     MAX_CONTROL_WAIT, OpenTargets, PollReply, PollSession, RenewSession, ReportConnections,
 };
-use qblock_protocol::{NodeMode, VolumeEntry, VolumeId, guard};
+use qblock_protocol::{ClusterVersion, NodeMode, VolumeEntry, VolumeId, guard};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
@@ -223,7 +223,8 @@ impl Session {
         let result = volume.end_attachment(attach_epoch, mode).await;
         if action == HolderAction::Seal && matches!(result, Err(VolumeError::DrainTimedOut { .. }))
         {
-            if volume.has_discard_delayed_drain() {
+            let cluster_version = self.context.cluster.state().cluster_version();
+            if cluster_version >= ClusterVersion::V5 && volume.has_discard_delayed_drain() {
                 let request = DeferSeal { holder: self.context.holder.clone(), request_id };
                 return Ok(self.context.cluster.call_controller(&request).await??);
             }

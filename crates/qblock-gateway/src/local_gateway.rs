@@ -66,14 +66,15 @@ impl<S: ByteStream> LocalGateway<S> {
     /// Starts a reload. Unless the process ends, [`Self::resume_connections`] must follow.
     pub async fn pause_connections(&self) -> Result<(), ReloadError> {
         self.pool.check_leader().await?;
-        self.checkpoint.replace(Some(self.client().cluster().create_checkpoint()));
+        self.checkpoint.replace(self.client().cluster().create_checkpoint());
         self.pool.pause_connections().await
     }
 
     /// After a success, the caller must end the process before any of its tasks runs.
     pub fn save_state(&self) -> Result<WorkerSnapshot<S>, ReloadError> {
-        let checkpoint = self.checkpoint.take().expect("the connections are paused");
-        let snapshot = self.worker.save_state(&checkpoint)?;
+        let checkpoint = self.checkpoint.take();
+        let snapshot = self.worker.save_state(checkpoint.as_ref())?;
+        let Some(checkpoint) = checkpoint else { return Ok(snapshot) };
         let bytes = encode_value(&checkpoint);
         let load_checkpoint = move || decode_value(&bytes).expect("this build has encoded it");
         Ok(WorkerSnapshot { checkpoint: Some(Box::new(load_checkpoint)), ..snapshot })

@@ -5,7 +5,9 @@
 use std::mem;
 use std::sync::Arc;
 
-use qblock_protocol::{ClusterState, Revision, SignedUpdate, StateUpdate, VolumeEntry, VolumeId};
+use qblock_protocol::{
+    ClusterState, ClusterVersion, Revision, SignedUpdate, StateUpdate, VolumeEntry, VolumeId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
@@ -46,19 +48,22 @@ impl StateCheckpoint {
 }
 
 impl Cluster {
-    pub fn create_checkpoint(&self) -> StateCheckpoint {
-        let (state, proofs) = (self.state().clone(), self.proofs.borrow().save_proofs());
-        StateCheckpoint { state, proofs, shared_volume_ids: Vec::new() }
+    /// Returns `None` while the next executable can be of release 0.3.0, which reads no checkpoint.
+    pub fn create_checkpoint(&self) -> Option<StateCheckpoint> {
+        (self.state().cluster_version() >= ClusterVersion::V5).then(|| {
+            let (state, proofs) = (self.state().clone(), self.proofs.borrow().save_proofs());
+            StateCheckpoint { state, proofs, shared_volume_ids: Vec::new() }
+        })
     }
 
-    /// Returns the changes since `checkpoint` without a signature, and then the proofs that it lacks. If the
-    /// cache was replaced meanwhile, it returns the whole state and all proofs, with a `base_revision` of zero.
-    pub fn save_state(&self, checkpoint: &StateCheckpoint) -> Vec<SignedUpdate> {
+    /// Returns the changes since `checkpoint` without a signature, and then the proofs that it lacks. Without one,
+    /// or if the cache was replaced, it returns the whole state and all proofs, with a `base_revision` of zero.
+    pub fn save_state(&self, checkpoint: Option<&StateCheckpoint>) -> Vec<SignedUpdate> {
         let (state, proofs) = (self.state(), self.proofs.borrow());
-        let difference = (state.create_difference(&checkpoint.state))
+        let difference = (checkpoint.and_then(|it| state.create_difference(&it.state)))
             .filter(|update| update.base_revision > Revision::ZERO);
-        let (update, mut updates) = match difference {
-            Some(update) => (update, proofs.list_updates_outside(&checkpoint.proofs)),
+        let (update, mut updates) = match difference.zip(checkpoint) {
+            Some((update, checkpoint)) => (update, proofs.list_updates_outside(&checkpoint.proofs)),
             None => (
                 state.create_update(Revision::ZERO),
                 proofs.list_updates_outside(&Default::default()),

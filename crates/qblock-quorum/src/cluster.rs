@@ -144,9 +144,10 @@ impl Cluster {
         if self.config.is_relay && !self.state().has_volumes() {
             self.discard_other_history(update.history_id);
         }
-        let previous_id = self.state().history_id();
+        let get_identity = || (self.state().history_id(), self.state().cluster_version());
+        let previous_identity = get_identity();
         let applied = self.state.borrow_mut().merge_update(update, !self.config.is_relay);
-        if applied.is_empty() && self.state().history_id() == previous_id {
+        if applied.is_empty() && get_identity() == previous_identity {
             return false;
         }
         self.network.raise_cluster_version(applied.cluster_version);

@@ -35,7 +35,7 @@ impl StateMachine {
 }
 
 /// Returns `None` if `command` has neither changed the state nor been refused.
-pub(super) fn format_command_line(
+pub(crate) fn format_command_line(
     event: &Event,
     command: &AdminCommand,
     result: &CommandResult,

@@ -47,6 +47,7 @@ use self::access::ReportSequences;
 pub(crate) use self::access::{
     AccessChange, ClientStatus, Survey, check_closed, list_overlapping_claim_ids,
 };
+pub(crate) use self::audit_lines::format_command_line;
 pub(crate) use self::authorization::authorize_request;
 pub(crate) use self::command::{AdminRequest, Command, CommandResult, NodeRegistration, Output};
 #[cfg(feature = "raft")]

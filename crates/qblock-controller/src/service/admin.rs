@@ -13,6 +13,7 @@ use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
 use super::audit::{create_peer_event, describe_request};
+use super::audit_output::is_audit_replicated;
 use super::leader::Leader;
 use super::operator::restrict_update;
 use super::session::HolderWait;
@@ -61,11 +62,17 @@ impl Leader {
             self.authenticate_holder(connection, owner)?;
         }
         let Administer { request_id, command, .. } = request.clone();
-        let output = match self.run_authorized_request(&caller, request, options, &event).await {
+        let audit_event = is_audit_replicated(&*self.replica.log).then(|| Box::new(event.clone()));
+        let is_line_in_entry = audit_event.is_some();
+        let result = self.run_authorized_request(&caller, request, options, audit_event).await;
+        if !is_line_in_entry {
+            self.write_command_line(request_id, &event, &command, &result);
+        }
+        let output = match result {
             Ok(output) => output,
             Err(HandlerError::Refused(error)) => {
                 // The entry that records a result also has its line.
-                if self.borrow_machine().get_result(request_id).is_none() {
+                if is_line_in_entry && self.borrow_machine().get_result(request_id).is_none() {
                     self.commit_audit_line(event.format_result::<()>(Err(&error))).await;
                 }
                 return Err(self.restrict_error(&caller, error).into());
@@ -98,9 +105,8 @@ impl Leader {
         caller: &Caller,
         request: Administer,
         options: CommandOptions,
-        event: &Event,
+        audit_event: Option<Box<Event>>,
     ) -> HandlerResult<Output> {
-        let audit_event = qblock_audit::is_enabled().then(|| Box::new(event.clone()));
         let (request_id, deadline) = (request.request_id, Instant::now() + MAX_CONTROL_WAIT);
         if let AdminCommand::RemoveNodes { .. }
         | AdminCommand::Node { command: NodeCommand::Remove { is_forced: true }, .. } =

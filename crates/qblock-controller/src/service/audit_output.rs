@@ -1,24 +1,54 @@
 //! Brings the leader's audit lines into the replicated state before a reply, and from there into its log.
+//!
+//! Cluster version 4 has no table for them, so the leader writes each line itself.
 
+use std::collections::VecDeque;
 use std::io::{self, Write, stderr};
 use std::thread;
 
+use qblock_audit::Event;
+use qblock_protocol::ClusterVersion;
+use qblock_protocol::message::control::AdminCommand;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::leader::Leader;
-use super::{Service, wait_for_majority};
+use super::{HandlerError, HandlerResult, Service, wait_for_majority};
 use crate::log::ReplicatedLog;
-use crate::machine::Command;
+use crate::machine::{Command, Output, format_command_line};
 
 /// A denied request can be as large as a message, and must not enlarge the Raft log that much.
 const MAX_COMMITTED_LINE_BYTES: usize = 16 << 10;
+/// A client repeats a request while it waits for a gateway or a deletion.
+const REMEMBERED_REQUEST_COUNT: usize = 1024;
+
+/// The latest requests whose line this leader has written without a commit.
+#[derive(Default)]
+pub(super) struct RecordedRequests(VecDeque<u64>);
+
+impl RecordedRequests {
+    /// Returns whether `request_id` is new.
+    fn insert_request(&mut self, request_id: u64) -> bool {
+        let is_new = !self.0.contains(&request_id);
+        if is_new {
+            self.0.truncate(REMEMBERED_REQUEST_COUNT);
+            self.0.push_front(request_id);
+        }
+        is_new
+    }
+}
+
+/// Returns whether this process has an audit trail, and `log` may store its lines.
+pub(super) fn is_audit_replicated(log: &dyn ReplicatedLog) -> bool {
+    qblock_audit::is_enabled()
+        && log.borrow_machine().cluster().cluster_version() >= ClusterVersion::V5
+}
 
 /// Commits `line`. If that fails, this process writes it, and the next leader can do so too.
 pub(crate) async fn commit_audit_line(log: &dyn ReplicatedLog, line: String) {
-    if qblock_audit::is_enabled()
-        && (line.len() > MAX_COMMITTED_LINE_BYTES
-            || wait_for_majority(log.commit(Command::AddAuditLine(line.clone()))).await.is_err())
+    if !is_audit_replicated(log)
+        || line.len() > MAX_COMMITTED_LINE_BYTES
+        || wait_for_majority(log.commit(Command::AddAuditLine(line.clone()))).await.is_err()
     {
         qblock_audit::write_line(&line);
     }
@@ -30,6 +60,27 @@ impl Leader {
         if qblock_audit::is_enabled() {
             commit_audit_line(&*self.replica.log, line).await;
             self.changed.notify_waiters();
+        }
+    }
+
+    /// Writes the line of a `command` whose entry has none, once for each `request_id`.
+    pub fn write_command_line(
+        &self,
+        request_id: u64,
+        event: &Event,
+        command: &AdminCommand,
+        result: &HandlerResult<Output>,
+    ) {
+        let result = match result {
+            Ok(output) => Ok(output.clone()),
+            Err(HandlerError::Refused(error)) => Err(error.clone()),
+            Err(_) => return,
+        };
+        if qblock_audit::is_enabled()
+            && self.recorded_requests.borrow_mut().insert_request(request_id)
+            && let Some(line) = format_command_line(event, command, &result)
+        {
+            qblock_audit::write_line(&line);
         }
     }
 

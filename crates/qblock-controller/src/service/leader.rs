@@ -10,6 +10,7 @@ use qblock_protocol::message::session::NotLeader;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::audit_output::RecordedRequests;
 use super::confirmation::Confirmation;
 use super::holds::HoldDeadlines;
 use super::links::LinkMonitor;
@@ -40,6 +41,7 @@ pub(super) struct Leader {
     pub trash_starts: RefCell<TrashStarts>,
     pub resolution: RefCell<ResolutionTracker>,
     pub omitted_volumes: RefCell<OmittedVolumes>,
+    pub recorded_requests: RefCell<RecordedRequests>,
     /// Address of each node that was refused because the state is lost, by name.
     pub refused_addresses: RefCell<BTreeMap<String, String>>,
     /// The latest limit of a node that the state's size has reached, and when it first did.
@@ -72,6 +74,7 @@ impl Leader {
             trash_starts: RefCell::default(),
             resolution: RefCell::default(),
             omitted_volumes: RefCell::default(),
+            recorded_requests: RefCell::default(),
             refused_addresses: RefCell::default(),
             reached_state_limit: Cell::new(None),
             changed: Notify::new(),

@@ -37,10 +37,11 @@ pub struct WrittenCheckpoint {
 }
 
 impl<S: ByteStream> WorkerPool<S> {
-    /// Returns one for each worker. No worker's thread encodes it.
+    /// Returns one for each worker, or none unless each has one. No worker's thread encodes it.
     pub async fn write_checkpoints(&self) -> Result<Vec<WrittenCheckpoint>, ReloadError> {
         let replies = self.workers.iter().map(|it| it.send_command(Command::CreateCheckpoint));
-        let checkpoints = Vec::from_iter(try_join_all(replies).await?.into_iter().map(Arc::new));
+        let checkpoints = try_join_all(replies).await?.into_iter().map(|it| it.map(Arc::new));
+        let checkpoints: Vec<_> = Option::from_iter(checkpoints).unwrap_or_default();
         let writes = checkpoints.iter().enumerate().map(async |(index, checkpoint)| {
             let (checkpoint, first) = (Arc::clone(checkpoint), Arc::clone(&checkpoints[0]));
             let part_count = checkpoints.len();

@@ -30,7 +30,7 @@ pub struct SavedGateway {
     reload_count: u64,
     listeners: Vec<(String, SavedSocket)>,
     workers: Vec<(SavedWorker, Vec<SavedSocket>)>,
-    /// One for each worker.
+    /// One for each worker, from cluster version 5 on.
     #[serde(default, skip_serializing_if = "is_default")]
     checkpoint_descriptors: Vec<RawFd>,
     /// The parts of the volumes that the checkpoints share.

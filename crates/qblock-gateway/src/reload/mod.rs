@@ -15,7 +15,6 @@ mod successor;
 
 use std::convert::Infallible;
 use std::io;
-use std::iter::zip;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -57,7 +56,7 @@ pub enum ReloadError {
 /// A reload whose next step is the pause.
 pub struct PreparedReload {
     successor: Successor,
-    /// One for each worker.
+    /// One for each worker, or none.
     checkpoints: Vec<WrittenCheckpoint>,
 }
 
@@ -82,9 +81,10 @@ impl Gateway {
     async fn execute_successor(&self, prepared: PreparedReload) -> Result<Infallible, ReloadError> {
         let PreparedReload { mut successor, checkpoints } = prepared;
         self.pool.pause_connections().await?;
-        let (_release_senders, saves): (Vec<_>, Vec<_>) = zip(&self.pool.workers, &checkpoints)
-            .map(|(worker, written)| {
-                let ((sender, release), checkpoint) = (mpsc::channel(), written.checkpoint.clone());
+        let (_release_senders, saves): (Vec<_>, Vec<_>) = (self.pool.workers.iter().enumerate())
+            .map(|(index, worker)| {
+                let (sender, release) = mpsc::channel();
+                let checkpoint = checkpoints.get(index).map(|it| it.checkpoint.clone());
                 (sender, worker.send_command(|reply| Command::Save { checkpoint, reply, release }))
             })
             .unzip();

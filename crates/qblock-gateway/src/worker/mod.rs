@@ -59,7 +59,7 @@ pub enum Command<S> {
     ListExports(oneshot::Sender<Vec<String>>),
     GetCounters(oneshot::Sender<WorkerCounters>),
     CheckLeader(oneshot::Sender<bool>),
-    CreateCheckpoint(oneshot::Sender<StateCheckpoint>),
+    CreateCheckpoint(oneshot::Sender<Option<StateCheckpoint>>),
     /// See [`ConnectionTable::pause_connections`].
     Pause {
         scope: PauseScope,
@@ -69,7 +69,7 @@ pub enum Command<S> {
     FlushReplicas(oneshot::Sender<()>),
     /// Blocks the worker's thread from the save until the sender of `release` is dropped.
     Save {
-        checkpoint: Arc<StateCheckpoint>,
+        checkpoint: Option<Arc<StateCheckpoint>>,
         reply: oneshot::Sender<Result<WorkerSnapshot<S>, ReloadError>>,
         release: std::sync::mpsc::Receiver<()>,
     },
@@ -287,7 +287,7 @@ impl<S: ByteStream> Worker<S> {
                 _ = reply.send(());
             }
             Command::Save { checkpoint, reply, release } => {
-                _ = reply.send(self.save_state(&checkpoint));
+                _ = reply.send(self.save_state(checkpoint.as_deref()));
                 _ = release.recv();
             }
             Command::Resume(reply) => {

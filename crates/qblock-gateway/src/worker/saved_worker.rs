@@ -91,7 +91,7 @@ impl<S: ByteStream> Worker<S> {
     /// Requires all connections to be paused. The result is valid until a task of this thread runs.
     pub fn save_state(
         &self,
-        checkpoint: &StateCheckpoint,
+        checkpoint: Option<&StateCheckpoint>,
     ) -> Result<WorkerSnapshot<S>, ReloadError> {
         let (mut connections, mut streams) = (Vec::new(), Vec::new());
         let mut write_trackers = BTreeMap::new();

@@ -14,8 +14,8 @@ use qblock_protocol::message::change::{
     ChangeId, ChangeVotes, DecisionBallot, DecisionRegister, VoteOnAborts, VoteOnChanges,
 };
 use qblock_protocol::{
-    ChangeOutcome, GroupEntry, NodeId, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, StateUpdate,
-    guard,
+    ChangeOutcome, ClusterVersion, GroupEntry, NodeId, QUORUM_SIZE, REPLICA_COUNT,
+    ReplicaSetChange, StateUpdate, guard,
 };
 use qblock_quorum::{VoterPosition, WitnessPolicy};
 
@@ -294,9 +294,12 @@ fn select_holders(
     ballot: DecisionBallot,
     tally: &ChangeTally,
 ) -> PositionHolders {
-    // The rebooted members await this node only for a pair with the leaving member.
+    // The rebooted members await this node only for a pair with the leaving member, and those of
+    // release 0.3.0 never do.
     let replaces_witnesses = |ReplicaSetChange { leaving, joining }| {
-        replica.identity.get_member() == Some(joining)
+        (replica.cluster.state().cluster_version() >= ClusterVersion::V5
+            || !guard!("R20.witnesses-certify-at-version-4"))
+            && replica.identity.get_member() == Some(joining)
             && (tally.list_grantors(ballot).contains(&leaving.node_id)
                 || !guard!("R20.voters-need-witnesses"))
     };
@@ -367,6 +370,7 @@ async fn request_votes(
     if excluded_ids.is_empty() || !guard!("R20.abort-without-comparison") {
         return Some(votes);
     }
+    // A node of release 0.3.0 awaits no comparison, and refuses the method as unknown.
     let reply = replica.cluster.call_node(node_id, &VoteOnAborts { request, excluded_ids }).await;
     reply.ok().flatten().or(Some(votes))
 }

@@ -1,10 +1,11 @@
 //! Everything in the journal except the cluster state, and its changes. Both are stored types.
 
 use std::collections::BTreeMap;
+use std::mem;
 
 use qblock_encoding::is_default;
 use qblock_protocol::message::block::ReleaseExpiredSlots;
-use qblock_protocol::{AttachEpoch, GroupId, Revision, StateUpdate, VolumeId};
+use qblock_protocol::{AttachEpoch, ClusterVersion, GroupId, Revision, StateUpdate, VolumeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,20 @@ pub(crate) enum Change {
     },
 }
 
+impl Change {
+    /// Returns the cluster version from which the journal stores this change. Until then it is only
+    /// applied in memory, and [`Contents::take_changes_above`] must cover it.
+    pub(super) fn get_required_version(&self) -> ClusterVersion {
+        match self {
+            Self::Reservation { .. }
+            | Self::Membership(
+                MetadataChange::SetAdoption(_) | MetadataChange::AddCountedPartner(_),
+            ) => ClusterVersion::V5,
+            _ => ClusterVersion::V4,
+        }
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Contents {
     pub floors: Floors,
@@ -68,6 +83,18 @@ pub(super) struct Contents {
 }
 
 impl Contents {
+    /// Removes the values that `cluster_version` cannot store, and returns the changes that restore them.
+    pub fn take_changes_above(&mut self, cluster_version: ClusterVersion) -> Vec<Change> {
+        if cluster_version >= ClusterVersion::V5 {
+            return Vec::new();
+        }
+        let reservations = mem::take(&mut self.reservation_ledger).into_iter();
+        let adoption = self.membership.adoption.take().map(Some).map(MetadataChange::SetAdoption);
+        (reservations.map(|(release, space)| Change::Reservation { release, space }))
+            .chain(adoption.map(Change::Membership))
+            .collect()
+    }
+
     pub fn apply_change(&mut self, change: Change) {
         match change {
             Change::Membership(change) => self.membership.apply(change),

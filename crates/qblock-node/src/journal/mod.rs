@@ -11,7 +11,8 @@ use std::cell::{Cell, Ref, RefCell};
 use bytes::Bytes;
 use qblock_protocol::message::position::StoredPosition;
 use qblock_protocol::{
-    AttachEpoch, ClusterState, GroupId, Revision, StateUpdate, VolumeId, estimate_catalog_bytes,
+    AttachEpoch, ClusterState, ClusterVersion, GroupId, Revision, StateUpdate, VolumeId,
+    estimate_catalog_bytes,
 };
 use qblock_store::{JournalError, LogSequence, Recovery, RecoveryOutcome, Store};
 use tokio::sync::Notify;
@@ -32,6 +33,8 @@ use crate::service::ReservationLedger;
 #[derive(Default)]
 pub(crate) struct Journal {
     contents: RefCell<Contents>,
+    /// The version of the latest logged or queued state, which limits the logged changes.
+    cluster_version: Cell<ClusterVersion>,
     /// The next record: changes that are applied in memory but not yet logged.
     queue: RefCell<Vec<u8>>,
     /// Whether the queue has more than other nodes' positions.
@@ -40,7 +43,7 @@ pub(crate) struct Journal {
     sequence: Cell<LogSequence>,
     end_sequence: Cell<LogSequence>,
     changed: Notify,
-    /// Set while the logged records are those that a damaged store has recovered.
+    /// Set while the logged records differ from the recovered contents, as after damage.
     needs_snapshot: Cell<bool>,
     /// Upper bound of the growth of the state's estimate since it was last computed, if it was.
     unmeasured_bytes: Cell<Option<u64>>,
@@ -57,11 +60,13 @@ impl Journal {
         mut merge_state: impl FnMut(StateUpdate) -> bool,
     ) -> Result<Self, NodeError> {
         let (mut contents, mut is_complete) = (Contents::default(), true);
+        let mut cluster_version = ClusterVersion::default();
         let is_damaged = recovery.outcome == RecoveryOutcome::Damaged;
         let snapshot = recovery.journal_snapshot.clone().map(decompress_snapshot).transpose()?;
         for record in snapshot.iter().chain(&recovery.journal_records) {
             replay_record(record, &mut contents, &mut |update| {
                 let revision = if is_damaged { Revision::ZERO } else { update.revision };
+                cluster_version = cluster_version.max(update.cluster_version);
                 is_complete &= merge_state(StateUpdate { revision, ..update });
             })?;
         }
@@ -71,9 +76,12 @@ impl Journal {
         if recovery.outcome != RecoveryOutcome::Intact {
             contents.checked_revision = None;
         }
+        // A development build has logged them early, and their later changes would not be logged.
+        let has_early_changes = !contents.take_changes_above(cluster_version).is_empty();
         Ok(Self {
             contents: RefCell::new(contents),
-            needs_snapshot: Cell::new(is_damaged),
+            cluster_version: Cell::new(cluster_version),
+            needs_snapshot: Cell::new(is_damaged || has_early_changes),
             unmeasured_bytes: Cell::new(None),
             ..Self::default()
         })
@@ -119,9 +127,11 @@ impl Journal {
         self.contents.borrow().checked_revision.unwrap_or_default()
     }
 
-    /// Applies `change` and queues it.
+    /// Applies `change`, and queues it if the cluster version permits.
     pub fn append(&self, change: Change) {
-        self.queue_item(&Item::Change(&change));
+        if change.get_required_version() <= self.cluster_version.get() {
+            self.queue_item(&Item::Change(&change));
+        }
         self.contents.borrow_mut().apply_change(change);
     }
 
@@ -143,6 +153,11 @@ impl Journal {
         self.unmeasured_bytes
             .update(|bytes| Some(bytes? + new_bytes.saturating_sub(replaced_bytes)));
         self.contents.borrow_mut().apply_state(update);
+        let previous_version = self.cluster_version.replace(update.cluster_version);
+        if previous_version < update.cluster_version {
+            let changes = self.contents.borrow_mut().take_changes_above(previous_version);
+            changes.into_iter().for_each(|change| self.append(change));
+        }
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -217,7 +232,10 @@ impl Journal {
     fn encode_snapshot(&self, state: &ClusterState) -> Bytes {
         let mut snapshot = Vec::new();
         encode_item(&mut snapshot, &Item::State(&state.create_update(Revision::ZERO)));
-        encode_item(&mut snapshot, &Item::Contents(&self.contents.borrow()));
+        let contents = &mut *self.contents.borrow_mut();
+        let omitted_changes = contents.take_changes_above(state.cluster_version());
+        encode_item(&mut snapshot, &Item::Contents(contents));
+        omitted_changes.into_iter().for_each(|change| contents.apply_change(change));
         snapshot.into()
     }
 

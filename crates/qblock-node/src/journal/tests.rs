@@ -5,12 +5,13 @@ use std::slice;
 use bytes::Bytes;
 use qblock_disk::MemoryDisk;
 use qblock_encoding::schema::Schema;
+use qblock_protocol::message::block::ReservationOwner;
 use qblock_protocol::message::pending_limit::PendingLimit;
 use qblock_protocol::message::rows::{RowAccount, RowGrant};
 use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{
-    AttachEpoch, ClusterId, ClusterState, GroupId, Incarnation, LayerId, Member, NodeId, Revision,
-    Snapshot, StateUpdate, VolumeEntry, VolumeId,
+    AttachEpoch, ClusterId, ClusterState, ClusterVersion, GroupId, Incarnation, LayerId, Member,
+    NodeId, Revision, Snapshot, StateUpdate, VolumeEntry, VolumeId,
 };
 use qblock_store::RecoveryOutcome::{Damaged, Empty, Intact};
 use qblock_store::{LogSequence, Recovery, RecoveryOutcome, Store, StoreConfig};
@@ -18,10 +19,11 @@ use tokio::task::LocalSet;
 
 use super::{Change, Item, Journal};
 use crate::NodeError;
-use crate::membership::MetadataChange;
+use crate::membership::{AdoptionProgress, MetadataChange};
 use crate::pending_limits::{HeldLimit, IssuedLimit, LimitChange};
 use crate::position_files::RuntimePosition;
 use crate::rows::{HeldGrant, LedgerChange};
+use crate::service::ExpiredSpace;
 
 const VOLUME_ID: VolumeId = VolumeId::new(7);
 const GROUP_ID: GroupId = GroupId::new(8);
@@ -114,6 +116,52 @@ fn refuses_delta_without_base_unless_store_is_damaged() {
 
     assert!(matches!(recover(Intact), Err(NodeError::MissingDeltaBase)));
     assert!(!recover(Damaged).unwrap().1.has_volumes());
+}
+
+/// Returns a journal at `cluster_version` with each kind of change that needs version 5.
+fn create_journal_with_version_5_changes(cluster_version: ClusterVersion) -> Journal {
+    let journal = Journal::default();
+    journal.append_state(&StateUpdate { cluster_version, ..Default::default() });
+    let release = ReservationOwner { session_id: 1, connection_id: 2 }.to_final_release();
+    journal.append(Change::Reservation {
+        release,
+        space: ExpiredSpace { slot_count: 3, row_count: 4 },
+    });
+    let progress =
+        AdoptionProgress { fences: [(VOLUME_ID, FLOOR)].into(), counted_partners: [].into() };
+    journal.append_metadata(MetadataChange::SetAdoption(Some(progress)));
+    let partner = Member { node_id: NodeId::new(2), incarnation: Incarnation::new(3) };
+    journal.append_metadata(MetadataChange::AddCountedPartner(partner));
+    journal
+}
+
+#[test]
+fn logs_changes_of_version_5_only_once_that_version_is_active() {
+    let (journal, mut state) =
+        (create_journal_with_version_5_changes(ClusterVersion::V4), ClusterState::default());
+    let unchanged = Journal::default();
+    unchanged.append_state(&StateUpdate::default());
+    assert_eq!(*journal.queue.borrow(), *unchanged.queue.borrow());
+    assert_eq!(journal.encode_snapshot(&state), unchanged.encode_snapshot(&state));
+
+    let update = StateUpdate { cluster_version: ClusterVersion::V5, ..Default::default() };
+    journal.append_state(&state.merge(update));
+
+    let expected = create_journal_with_version_5_changes(ClusterVersion::V5);
+    let recovered = recover_journal(&journal.queue.take()).unwrap();
+    assert_eq!(recovered.encode_snapshot(&state), expected.encode_snapshot(&state));
+    assert_ne!(recovered.encode_snapshot(&state), unchanged.encode_snapshot(&state));
+}
+
+#[test]
+fn replaces_changes_of_version_5_that_were_logged_at_version_4() {
+    let journal = Journal { cluster_version: ClusterVersion::V5.into(), ..Journal::default() };
+    let progress = AdoptionProgress { fences: [].into(), counted_partners: [].into() };
+    journal.append_metadata(MetadataChange::SetAdoption(Some(progress)));
+
+    let recovered = recover_journal(&journal.queue.take()).unwrap();
+
+    assert!(recovered.metadata().adoption.is_none() && recovered.needs_snapshot.get());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::iter::once;
 use qblock_protocol::message::change::{
     DifferentEntries, ListDifferentEntries, ListRecentEntries, RecentEntries,
 };
-use qblock_protocol::{Ballot, BlockKey, BlockState, GroupId, RecordKind, guard};
+use qblock_protocol::{Ballot, BlockKey, BlockState, ClusterVersion, GroupId, RecordKind, guard};
 use qblock_store::Scope;
 use tokio::task::yield_now;
 
@@ -60,7 +60,11 @@ fn list_lower_pending_states(
     key: BlockKey,
     state: BlockState,
 ) -> Vec<BlockState> {
-    if state.is_committed || !guard!("R9.adoption-of-lower-version") {
+    // A partner of release 0.3.0 would store the versions of one key concurrently.
+    if state.is_committed
+        || replica.cluster.state().cluster_version() < ClusterVersion::V5
+        || !guard!("R9.adoption-of-lower-version")
+    {
         return Vec::new();
     }
     let mut states = replica.store.list_accepted_states(key);

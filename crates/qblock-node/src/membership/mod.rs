@@ -34,6 +34,8 @@ pub(crate) use self::identity::{
     check_first_map, check_group_count, check_incarnation, check_store_owner, check_witness,
     record_boot, request_incarnation,
 };
+#[cfg(test)]
+pub(crate) use self::metadata::AdoptionProgress;
 pub(crate) use self::metadata::{Decision, Metadata, MetadataChange, Registration};
 pub(crate) use self::positions::store_position;
 pub(crate) use self::probe::check_for_duplicate;

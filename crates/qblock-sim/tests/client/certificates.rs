@@ -15,7 +15,9 @@ use qblock_protocol::message::control::{NodeCommand, ReportResolved};
 use qblock_protocol::message::position::StorePositions;
 use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
 use qblock_protocol::timeouts::{PENDING_TIMEOUT, SILENT_MEMBER_TIMEOUT};
-use qblock_protocol::{Ballot, BlockKey, BlockState, GroupId, Method, QUORUM_SIZE};
+use qblock_protocol::{
+    Ballot, BlockKey, BlockState, ClusterVersion, GroupId, Method, QUORUM_SIZE, VersionRange,
+};
 use qblock_sim::{
     Cluster, ClusterOptions, Message, NetworkConditions, RuleAction, RuleId, wait_until,
 };
@@ -57,7 +59,20 @@ fn run_configured_fixture(
     configure_node: fn(&mut NodeConfig, &mut SmallRng),
     scenario: impl AsyncFnOnce(&Fixture),
 ) {
-    let options = ClusterOptions { group_count: 1, configure_node, ..create_options(&[400; 8]) };
+    run_fixture_at_version(VersionRange::RELEASED.newest, configure_node, scenario);
+}
+
+fn run_fixture_at_version(
+    cluster_version: ClusterVersion,
+    configure_node: fn(&mut NodeConfig, &mut SmallRng),
+    scenario: impl AsyncFnOnce(&Fixture),
+) {
+    let options = ClusterOptions {
+        group_count: 1,
+        cluster_version,
+        configure_node,
+        ..create_options(&[400; 8])
+    };
     run_scenario(options, create_config("first"), async |cluster, client, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
         let [first, second, third] = cluster.list_member_names(GroupId::ZERO);

@@ -33,7 +33,8 @@ fn verify_restored_cache(
     admin: &Admin,
     checkpoint: &StateCheckpoint,
 ) -> Vec<SignedUpdate> {
-    let (successor, updates) = (cluster.connect_admin(), admin.cluster().save_state(checkpoint));
+    let (successor, updates) =
+        (cluster.connect_admin(), admin.cluster().save_state(Some(checkpoint)));
     let (expected, actual) = (admin.cluster(), successor.cluster());
 
     actual.restore_state(updates.clone(), || decode_value(&encode_value(checkpoint)).unwrap());
@@ -51,7 +52,7 @@ fn verify_restored_cache(
 fn saves_only_volumes_that_have_changed_since_checkpoint() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
         let admin = connect_to_large_catalog(&cluster).await;
-        let checkpoint = admin.cluster().create_checkpoint();
+        let checkpoint = admin.cluster().create_checkpoint().unwrap();
         change_volumes(&cluster, &admin).await;
         // A fence can raise the epoch without the revision.
         let mut fenced = VolumeEntry::clone(admin.cluster().state().find_volume("disk-3").unwrap());
@@ -74,7 +75,7 @@ fn saves_only_volumes_that_have_changed_since_checkpoint() {
 fn ignores_checkpoint_of_discarded_cache() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
         let admin = connect_to_large_catalog(&cluster).await;
-        let checkpoint = admin.cluster().create_checkpoint();
+        let checkpoint = admin.cluster().create_checkpoint().unwrap();
         let proofs = admin.cluster().select_volume_proofs(&[VolumeId::new(1)]);
         let mut update = proofs[0].decode();
         update.volumes.truncate(1);
@@ -91,9 +92,9 @@ fn ignores_checkpoint_of_discarded_cache() {
 fn encodes_only_volumes_that_differ_from_those_of_other_worker() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
         let admin = connect_to_large_catalog(&cluster).await;
-        let other = admin.cluster().create_checkpoint();
+        let other = admin.cluster().create_checkpoint().unwrap();
         change_volumes(&cluster, &admin).await;
-        let checkpoint = admin.cluster().create_checkpoint();
+        let checkpoint = admin.cluster().create_checkpoint().unwrap();
 
         let reduced = checkpoint.omit_shared_volumes(&other);
 

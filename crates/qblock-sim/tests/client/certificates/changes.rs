@@ -11,14 +11,14 @@ use qblock_protocol::message::change::{DecisionBallot, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, NodeCommand};
 use qblock_protocol::message::position::StorePositions;
 use qblock_protocol::message::session::PushState;
-use qblock_protocol::{GroupEntry, GroupId, StateUpdate};
+use qblock_protocol::{ClusterVersion, GroupEntry, GroupId, StateUpdate};
 use qblock_sim::{Cluster, Message, RuleAction, RuleId, wait_until};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
-use super::{Fixture, assert_pending, run_configured_fixture, run_fixture};
+use super::{Fixture, assert_pending, run_configured_fixture, run_fixture, run_fixture_at_version};
 use crate::group_rebuild::{accept_losses, rebuild_groups};
 use crate::losses::assert_doubtful;
 use crate::support::{
@@ -465,6 +465,28 @@ fn ends_no_change_with_votes_of_both_voters_without_witnesses() {
 
         assert_eq!(fixture.get_group(joining_name), changing);
     });
+}
+
+/// A rebooted member of release 0.3.0 would not await the joining node.
+#[test]
+fn ends_no_change_without_witnesses_at_cluster_version_4() {
+    run_fixture_at_version(
+        ClusterVersion::V4,
+        |_, _| {},
+        async |fixture| {
+            let Fixture { cluster, voters, third, .. } = fixture;
+            let (_, changing) = fixture.begin_limited_change(Message::is_activation).await;
+            let joining_name = &fixture.get_joining_name(changing);
+            let decided = fixture.wait_for_outcome(joining_name, changing);
+            let rule_id = fixture.isolate_processes(&[&voters[0], third, joining_name]);
+
+            sleep(OBSERVATION_PERIOD).await;
+
+            assert_eq!(fixture.get_group(joining_name), changing);
+            cluster.network().remove_rule(rule_id);
+            decided.await;
+        },
+    );
 }
 
 /// Reboots the first voter or the leaving member, and stops the other one for good.
