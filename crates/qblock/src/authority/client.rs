@@ -66,17 +66,22 @@ pub async fn run_renewal(directory: &ClusterDirectory) -> Infallible {
         return pending().await;
     }
     loop {
-        let certificate = read_current_certificate(directory).await;
-        let lifetime =
-            certificate.expiry_time.duration_since(certificate.issue_time).unwrap_or_default();
-        if SystemTime::now() >= certificate.issue_time + lifetime / 2 {
+        let mut certificate = read_current_certificate(directory).await;
+        if SystemTime::now() >= certificate.issue_time + compute_lifetime(&certificate) / 2 {
             match renew_certificate(directory).await {
                 Ok(()) => tracing::info!("renewed the certificate"),
                 Err(error) => tracing::warn!("cannot renew the certificate: {error:#}"),
             }
+            // The new lifetime can be much shorter.
+            certificate = read_current_certificate(directory).await;
         }
-        sleep((lifetime / CHECKS_PER_LIFETIME).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL)).await;
+        let interval = compute_lifetime(&certificate) / CHECKS_PER_LIFETIME;
+        sleep(interval.clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL)).await;
     }
+}
+
+fn compute_lifetime(certificate: &CertificateInfo) -> Duration {
+    certificate.expiry_time.duration_since(certificate.issue_time).unwrap_or_default()
 }
 
 /// Reads the file on another thread, because the caller's thread can serve requests.
