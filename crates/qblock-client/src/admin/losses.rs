@@ -99,7 +99,7 @@ impl Admin {
     /// from which it is cloned has a loss.
     pub async fn find_losses(&self, export_name: &str) -> Result<Option<LossReport>, AdminError> {
         let (name, snapshot_name) = export_name.split_once('@').unzip();
-        let volume = self.fetch_volume(name.unwrap_or(export_name)).await?;
+        let volume = self.fetch_volume_or_trashed(name.unwrap_or(export_name)).await?;
         let (target, size_bytes) = match snapshot_name {
             None => (ReadTarget::Head, volume.size_bytes),
             Some(snapshot_name) => {

@@ -395,6 +395,18 @@ impl Admin {
         self.find_cached_volume(name).await
     }
 
+    /// Like [`Self::fetch_volume`], and also finds a volume in the trash by `NAME/trash-ID`.
+    pub async fn fetch_volume_or_trashed(
+        &self,
+        name: &str,
+    ) -> Result<Arc<VolumeEntry>, AdminError> {
+        let volume = self.fetch_state().await?.find_volume(name).cloned();
+        match volume.filter(|volume| volume.trash.is_some() && self.can_access_volume(volume)) {
+            Some(volume) => Ok(volume),
+            None => self.find_cached_volume(name).await,
+        }
+    }
+
     pub async fn fetch_pools(&self) -> Result<Vec<PoolStatus>, AdminError> {
         let mut pools = self.query_leader(&ListPools).await?;
         pools.retain(|pool| self.can_access_pool(Some(&pool.name)));

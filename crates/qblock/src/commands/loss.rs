@@ -77,7 +77,12 @@ async fn accept_losses(
     if let Some((volume_name, _)) = name.split_once('@') {
         bail!("a volume and its snapshots share their losses; pass {volume_name:?} instead");
     }
-    let entry = admin.fetch_volume(name).await?;
+    let entry = admin.fetch_volume_or_trashed(name).await?;
+    ensure!(
+        !needs_zeros || entry.trash.is_none(),
+        "--zeros writes to the volume, which is in the trash; run `qblock trash restore {}` first",
+        quote(name)
+    );
     if entry.losses.is_empty() {
         let Some(report) = admin.find_losses(name).await? else {
             return Ok(format!("Volume {name:?} has no losses."));

@@ -97,6 +97,26 @@ fn recovers_volume_by_overwrite_and_acceptance_after_loss_of_two_disks() {
 }
 
 #[test]
+fn accepts_losses_of_volume_in_trash() {
+    let (cluster, volume) = lose_writes(|cluster| {
+        cluster.run("pool create show");
+        cluster.run("pool set show --trash-retention 7days");
+        cluster.run("volume set disk --pool show");
+    });
+    prepare_rebuild(&cluster);
+    cluster.run("group rebuild --yes");
+    volume.disconnect();
+    cluster.run_until_success("volume delete disk --yes --force");
+    let name = "disk/trash-2";
+    assert_eq!(cluster.run_json(&format!("loss list {name}"))[0]["name"], name);
+
+    cluster.assert_fails(&format!("loss accept {name} --yes --zeros"), "trash restore");
+    cluster.run(&format!("loss accept {name} --yes"));
+
+    assert_eq!(cluster.run_json("loss list"), json!([]));
+}
+
+#[test]
 fn zeroes_doubtful_blocks_on_request() {
     let (cluster, volume) = lose_writes(|_| {});
     prepare_rebuild(&cluster);
