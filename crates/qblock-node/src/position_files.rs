@@ -178,6 +178,14 @@ impl PositionFiles {
         self.sync_witness_file(sequence.max(self.requested_sequence.get())).await;
     }
 
+    /// Writes the witness file even if it is current, so that an idle node finds its failure.
+    pub async fn probe_witness_file(&self) {
+        if let Some(file) = self.witness_file.as_ref().filter(|_| self.is_writable.get()) {
+            let _guard = self.witness_lock.lock().await;
+            self.write_witness_file(&**file).await.ok();
+        }
+    }
+
     async fn write_witness_file(&self, file: &dyn WitnessFile) -> io::Result<()> {
         if let Some(position) = self.get_own_position() {
             let record = postcard::to_stdvec(&position).expect("a position serializes");

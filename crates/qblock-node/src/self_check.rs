@@ -100,6 +100,7 @@ pub(crate) async fn handle_probe(
     request: ProbeNode,
 ) -> (ProbeNode, NodeReport) {
     write_probe(replica).await;
+    replica.log.position_files().probe_witness_file().await;
     (request, reporter.create_report())
 }
 

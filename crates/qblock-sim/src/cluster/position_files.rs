@@ -18,6 +18,7 @@ const SYNC_LATENCY: Duration = Duration::from_millis(1);
 pub(super) struct MemoryFile {
     pub(super) record: RefCell<Vec<u8>>,
     is_read_only: Cell<bool>,
+    has_failed: Cell<bool>,
 }
 
 impl RuntimeFile for MemoryFile {
@@ -42,12 +43,17 @@ impl WitnessFile for MemoryFile {
     fn write_record(&self, record: Vec<u8>) -> LocalBoxFuture<'_, io::Result<()>> {
         Box::pin(async {
             sleep(SYNC_LATENCY).await;
+            self.has_failed.set(self.is_read_only.get());
             if self.is_read_only.get() {
                 return Err(io::ErrorKind::ReadOnlyFilesystem.into());
             }
             self.record.replace(record);
             Ok(())
         })
+    }
+
+    fn has_failed(&self) -> bool {
+        self.has_failed.get()
     }
 }
 

@@ -105,10 +105,31 @@ fn counts_no_copy_of_rebooted_member_until_it_is_confirmed() {
 
         let report = admin.check_copies(|_, _| {}).await.unwrap();
         assert_eq!(report.counts.below_quorum_count, 1, "report={report:?}");
+        let removal_result = admin.check_copies_before_removal("node-0", |_, _| {}).await;
+        let message = removal_result.unwrap_err().to_string();
+        assert!(message.contains(r#"["node-1"] are unconfirmed"#), "message={message}");
 
         cluster.confirm_node("node-1").await;
+        admin.check_copies_before_removal("node-0", |_, _| {}).await.unwrap();
         let report = admin.check_copies(|_, _| {}).await.unwrap();
         assert_eq!((report.counts.below_quorum_count, report.unchecked_group_count), (0, 0));
+    });
+}
+
+#[test]
+fn finds_unwritable_witness_file_of_idle_node_by_probe() {
+    run_scenario(create_options(&[400; 4]), create_config("first"), async |cluster, _, _| {
+        cluster.wait_until_healed().await;
+        sleep(Duration::from_secs(10)).await;
+        let admin = cluster.connect_admin();
+
+        for is_read_only in [true, false] {
+            cluster.set_witness_file_read_only("node-1", is_read_only);
+            let status = admin.probe_node_status().await.unwrap();
+
+            let node = status.nodes.iter().find(|node| node.name == "node-1").unwrap();
+            assert_eq!(node.has_witness_file_failed, is_read_only);
+        }
     });
 }
 

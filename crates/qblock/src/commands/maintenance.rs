@@ -8,7 +8,7 @@ use clap::{Args, Subcommand};
 use qblock_client::admin::{Admin, NodeSummary, Status};
 use qblock_protocol::labels::is_same_host;
 use qblock_protocol::message::control::{AdminCommand, HoldScope, ProcessReport};
-use qblock_protocol::{ClusterState, Role};
+use qblock_protocol::{ClusterState, Liveness, NodeEntry, Role, is_majority};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::GlobalOptions;
@@ -135,7 +135,38 @@ async fn check_processes(admin: &Admin, scope: &HoldScope) -> Result<(Status, Vo
         availability.unavailable_group_count,
         availability.unavailable_volumes.len(),
     );
+    check_certificates(&admin.cluster().state(), &status, scope)?;
     Ok((status, voters))
+}
+
+/// Fails if a remaining member could not store its position, which a write with two votes needs (R20).
+fn check_certificates(state: &ClusterState, status: &Status, scope: &HoldScope) -> Result<()> {
+    let is_running =
+        |node: &NodeEntry| status.find_node(node.node_id).is_some_and(|it| it.state.is_running());
+    for partner in list_remaining_partners(state, status, scope) {
+        let name = &partner.name;
+        ensure!(
+            !partner.has_witness_file_failed,
+            "node {name:?} cannot write its witness file, so its groups would take no writes while \
+             {scope} is stopped; repair the filesystem of its credentials directory first"
+        );
+        let witness_ids =
+            state.get_node(partner.node_id).into_iter().flat_map(|it| &*it.witness_ids);
+        let witnesses = Vec::from_iter(witness_ids.filter_map(|&node_id| state.get_node(node_id)));
+        // The leader replaces a witness only once its heartbeats have ended.
+        let unreachable =
+            witnesses.iter().find(|it| it.liveness == Liveness::Up && !is_running(it));
+        if let Some(witness) = unreachable {
+            ensure!(
+                is_majority(witnesses.iter().filter(|it| is_running(it) && !scope.contains(it))),
+                "the witness {:?} of node {name:?} does not answer, so that node's groups could take \
+                 no writes while {scope} is stopped; make the witness reachable or stop it, and \
+                 repeat the command",
+                witness.name
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Fails if a write would need a member that has no space for the copies which it lacks.

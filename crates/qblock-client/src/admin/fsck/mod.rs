@@ -91,15 +91,30 @@ impl Admin {
         let group_ids: Vec<_> = (self.cluster.state().iter_groups())
             .filter_map(|(group_id, group)| group.involves_node(node.node_id).then_some(group_id))
             .collect();
-        let reason = if node.liveness == Liveness::Up && !group_ids.is_empty() {
+        if group_ids.is_empty() {
+            return Ok(());
+        }
+        let reason = if node.liveness == Liveness::Up {
             "it is up; run `qblock node drain` and wait until it is drained".to_owned()
         } else {
-            let report = self.verify_groups(group_ids, vec![node.node_id], report_progress).await;
+            // An unconfirmed member can have been restored, and so lack writes that only `node` has.
+            let mut ignored_node_ids = self.list_unconfirmed_nodes().await;
+            let unconfirmed_names =
+                Vec::from_iter(ignored_node_ids.iter().map(|&it| self.get_node_name(it)));
+            let remedy = match unconfirmed_names.is_empty() {
+                true => "start it if you can".into(),
+                false => format!(
+                    "start it if you can, because {unconfirmed_names:?} are unconfirmed; see `qblock \
+                     status`"
+                ),
+            };
+            ignored_node_ids.push(node.node_id);
+            let report = self.verify_groups(group_ids, ignored_node_ids, report_progress).await;
             match (report.counts.below_quorum_count, report.unchecked_group_count) {
                 (0, 0) => return Ok(()),
                 (block_count, group_count) => format!(
                     "without it, {block_count} blocks have fewer than two intact copies, and \
-                     {group_count} groups have no majority; start it if you can"
+                     {group_count} groups have no majority; {remedy}"
                 ),
             }
         };

@@ -1,0 +1,20 @@
+# `maintenance check` approves a stop after which no write gets a certificate
+
+Found by an independent model-run test of the operator's tools.
+
+## Symptom and cause
+
+The check approved a stop, and writes then got `EIO` after 60 s. It counted voters, but a write with two votes also needs their positions stored (R20). That failed in two ways:
+
+- A remaining member could not write its `witness` file.
+- A new node sent heartbeats but accepted no connection. The leader made it a witness, and never replaced it, because it was up.
+
+## Fix
+
+The check refuses both. A node's probe also writes the `witness` file, because an idle node would not notice the failure.
+
+The outages themselves remain if a node fails instead of being stopped. They are [known issues](../../docs/known-issues.md).
+
+## Tests
+
+`tests/bugs/operator/maintenance_check_ignores_witnesses.py`, and `admin::finds_unwritable_witness_file_of_idle_node_by_probe` in the simulator.
