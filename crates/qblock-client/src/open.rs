@@ -22,6 +22,7 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(4);
 struct OpenOptions {
     is_reconnecting: bool,
     allows_incomplete: bool,
+    requires_own_receive: bool,
 }
 
 impl Client {
@@ -37,9 +38,20 @@ impl Client {
         self.open_within_timeout(&ExportName::parse(export_name)?, OpenOptions::default()).await
     }
 
-    /// Like [`Self::open_volume`], but also opens a volume whose import or receive is unfinished.
+    /// Like [`Self::open_volume`], but also opens a volume whose import is unfinished.
     pub async fn open_incomplete_volume(&self, name: &str) -> Result<Volume, VolumeError> {
         let options = OpenOptions { allows_incomplete: true, ..OpenOptions::default() };
+        self.open_within_timeout(&ExportName::parse(name)?, options).await
+    }
+
+    /// Opens the volume only while it has an unfinished receive of this session (M5). That is checked after
+    /// the claim's report, and every end of a receive displaces the claims, so the handle writes to nothing else.
+    pub async fn open_received_volume(&self, name: &str) -> Result<Volume, VolumeError> {
+        let options = OpenOptions {
+            allows_incomplete: true,
+            requires_own_receive: true,
+            is_reconnecting: false,
+        };
         self.open_within_timeout(&ExportName::parse(name)?, options).await
     }
 
@@ -238,6 +250,12 @@ impl Client {
         }
         if entry.receive.is_some() && snapshot_name.is_none() && !options.allows_incomplete {
             return Err(ControlError::VolumeReceiving { name: volume_name.clone() }.into());
+        }
+        if options.requires_own_receive
+            && guard!("M5.open-needs-own-receive")
+            && entry.receive.as_ref().is_none_or(|receive| receive.owner != *self.holder())
+        {
+            return Err(ControlError::from_rolled_back_receive(volume_name).into());
         }
         match *attachment_id {
             Some(attachment_id) if guard!("W1.handshake-checks-id") => {

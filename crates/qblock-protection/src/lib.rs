@@ -16,6 +16,7 @@ use std::time::UNIX_EPOCH;
 
 pub use mirror::{CycleReport, Mirror};
 pub use scheduler::run_scheduler;
+pub use site::SiteConnection;
 pub use transfer::{ReceiveReport, receive_snapshot, send_snapshot};
 
 /// Number of changes that one copy reads, or writes, at once. Each has at most one stripe.

@@ -18,15 +18,34 @@ pub(crate) struct Site {
     pub cluster_id: ClusterId,
 }
 
+/// The access to one cluster. Each copy starts its own session with it.
+pub struct SiteConnection {
+    pub admin: Admin,
+    pub cluster_id: ClusterId,
+}
+
+impl SiteConnection {
+    pub(crate) fn connect(directory: &ClusterDirectory) -> Result<Self> {
+        let cluster_id = directory.certificate().cluster_id;
+        Ok(Self { admin: Admin::new(directory.connect(None)?), cluster_id })
+    }
+}
+
 impl Site {
     pub fn connect(directory: &ClusterDirectory, name: &str, kind: ClientKind) -> Result<Self> {
-        let (admin, cluster_id) =
-            (Admin::new(directory.connect(None)?), directory.certificate().cluster_id);
+        Ok(Self::new(SiteConnection::connect(directory)?, name, kind))
+    }
+
+    pub fn new(
+        SiteConnection { admin, cluster_id }: SiteConnection,
+        name: &str,
+        kind: ClientKind,
+    ) -> Self {
         // A copy reads each block once, and knows which.
         let (name, block_cache_bytes, read_ahead_bytes) = (name.into(), 0, 0);
         let config =
             ClientConfig { name, kind, block_cache_bytes, read_ahead_bytes, ..Default::default() };
-        Ok(Self { client: Client::new(Rc::clone(admin.cluster()), config), admin, cluster_id })
+        Self { client: Client::new(Rc::clone(admin.cluster()), config), admin, cluster_id }
     }
 
     /// `volume` must belong to this site.

@@ -86,7 +86,13 @@ impl<'a> SnapshotSource<'a> {
 
     fn list_ranges(&self) -> impl Stream<Item = Result<Range<u64>>> {
         let size_bytes = compute_device_bytes(self.header.size_bytes);
-        list_differences(self.site, self.entry.volume_id, self.layer_id, self.base, size_bytes)
+        list_differences(
+            self.site,
+            self.entry.volume_id,
+            Some(self.layer_id),
+            self.base,
+            size_bytes,
+        )
     }
 
     /// A loss can change a snapshot (R21), and the nodes purge a flattened clone's tombstones.
@@ -132,11 +138,11 @@ fn describe_base(
     Ok(Some(Base { name, content_id, is_parent: base == DifferenceBase::Parent }))
 }
 
-/// Yields the ascending ranges below `size_bytes` in which a snapshot can differ from `base`.
+/// Yields the ascending ranges below `size_bytes` in which a snapshot, or else the head, can differ from `base`.
 pub(crate) fn list_differences(
     site: &Site,
     volume_id: VolumeId,
-    layer_id: LayerId,
+    layer_id: Option<LayerId>,
     base: DifferenceBase,
     size_bytes: u64,
 ) -> impl Stream<Item = Result<Range<u64>>> {

@@ -12,11 +12,11 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{Stream, TryStreamExt};
 use qblock_client::{DifferenceBase, Volume};
 use qblock_protocol::message::control::{
-    AdminCommand, ProtectionCommand, ReceivedSnapshot, ReceivedVolume,
+    AdminCommand, MirrorCondition, ProtectionCommand, ReceivedSnapshot, ReceivedVolume,
 };
 use qblock_protocol::{
-    LayerId, Parent, Replica, ReplicaRole, Snapshot, SnapshotCreator, SnapshotOrigin, VolumeEntry,
-    VolumeId, compute_device_bytes,
+    LayerId, Parent, Replica, Snapshot, SnapshotCreator, SnapshotOrigin, VolumeEntry, VolumeId,
+    compute_device_bytes,
 };
 use tokio::time::{Instant, sleep};
 
@@ -26,8 +26,8 @@ use crate::source::list_differences;
 use crate::stream::{Change, Header};
 
 /// Covers the time in which the controllers notice the end of a killed receiver's session.
-const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(15);
-const ROLLBACK_POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const ROLLBACK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) enum Destination {
     /// `parent` has the content of the header's base.
@@ -61,6 +61,15 @@ impl SnapshotTarget<'_> {
     ) -> Result<u64> {
         let volume_id = self.begin_receive(&destination).await?;
         let result = self.fill_and_finish(volume_id, &destination, changes).await;
+        self.abort_failed_receive(volume_id, result).await
+    }
+
+    /// Returns `result`, after a rollback if it is an error.
+    pub async fn abort_failed_receive(
+        &self,
+        volume_id: VolumeId,
+        result: Result<u64>,
+    ) -> Result<u64> {
         if result.is_err() {
             let command =
                 ProtectionCommand::AbortReceive { owner: self.site.client.holder().clone() };
@@ -71,8 +80,18 @@ impl SnapshotTarget<'_> {
         result
     }
 
-    async fn begin_receive(&self, destination: &Destination) -> Result<VolumeId> {
-        let (admin, owner) = (&self.site.admin, self.site.client.holder().clone());
+    /// A mirror's receive into an existing volume is refused if that has changed (M3).
+    pub async fn begin_receive(&self, destination: &Destination) -> Result<VolumeId> {
+        let owner = self.site.client.holder().clone();
+        let admin = match (self.mirror, destination) {
+            (None, _) => self.site.admin.clone(),
+            (Some(_), Destination::New { .. }) => {
+                self.site.admin.with_mirror_condition(Default::default())
+            }
+            (Some(_), Destination::Existing { volume, .. }) => {
+                self.site.admin.with_mirror_condition(MirrorCondition::from_target(volume))
+            }
+        };
         match destination {
             Destination::New { name, pool, parent } => {
                 let command = AdminCommand::CreateReceivedVolume(ReceivedVolume {
@@ -101,7 +120,7 @@ impl SnapshotTarget<'_> {
         }
     }
 
-    async fn fill_and_finish(
+    pub async fn fill_and_finish(
         &self,
         volume_id: VolumeId,
         destination: &Destination,
@@ -110,7 +129,9 @@ impl SnapshotTarget<'_> {
         let Self { site, header, mirror } = *self;
         let (entry, owner) = (site.get_volume(volume_id)?, site.client.holder().clone());
         self.check_base(&entry, destination)?;
-        if let Destination::Existing { volume, .. } = destination {
+        if let Destination::Existing { volume, .. } = destination
+            && mirror.is_none()
+        {
             check_previous_head(site, volume, &entry).await?;
         }
         if entry.size_bytes < header.size_bytes {
@@ -118,7 +139,7 @@ impl SnapshotTarget<'_> {
             let command = ProtectionCommand::ResizeReceive { owner: owner.clone(), size_bytes };
             site.admin.run_protection_command(volume_id, command).await?;
         }
-        let volume = site.client.open_incomplete_volume(&entry.name).await?;
+        let volume = site.client.open_received_volume(&entry.name).await?;
         ensure!(volume.volume_id() == volume_id, "another command has replaced the volume");
         let is_overwrite = matches!(destination, Destination::Existing { base_layer_id: None, .. });
         let result = write_changes(&volume, is_overwrite, changes).await;
@@ -129,7 +150,7 @@ impl SnapshotTarget<'_> {
             snapshot: self.describe_snapshot(),
             loss_change_count: entry.loss_change_count,
             keeps_head: mirror.is_some_and(|step| step.keeps_head),
-            replica: mirror.filter(|step| !step.keeps_head).map(|step| step.replica),
+            replica: None,
         };
         site.admin.run_protection_command(volume_id, command).await?;
         Ok(data_bytes)
@@ -172,27 +193,17 @@ async fn check_previous_head(
     current: &VolumeEntry,
 ) -> Result<()> {
     let VolumeEntry { volume_id, ref name, head_layer_id, size_bytes, .. } = *previous;
-    let is_demoted = |volume: &VolumeEntry| {
-        volume.replica.is_none_or(|replica| matches!(replica.role, ReplicaRole::Demoted { .. }))
-    };
     ensure!(
-        current.receive.as_ref().and_then(|it| it.rollback_layer_id) == Some(head_layer_id)
-            && is_demoted(previous) == is_demoted(current),
+        current.receive.as_ref().and_then(|it| it.rollback_layer_id) == Some(head_layer_id),
         "another command has changed volume {name:?} meanwhile"
     );
-    // Only a receive has written to any other replica since its latest snapshot.
-    if !is_demoted(current) {
-        return Ok(());
-    }
     let snapshot = find_snapshot_below_head(previous);
     let base = snapshot.map_or(DifferenceBase::Zeros, |it| DifferenceBase::Snapshot(it.layer_id));
     let size_bytes = compute_device_bytes(size_bytes.max(current.size_bytes));
-    let mut differences = pin!(list_differences(site, volume_id, head_layer_id, base, size_bytes));
+    let mut differences =
+        pin!(list_differences(site, volume_id, Some(head_layer_id), base, size_bytes));
     if differences.try_next().await?.is_none() {
         return Ok(());
-    }
-    if current.replica.is_some() {
-        return Err(create_divergence_error(name));
     }
     bail!(
         "volume {name:?} was written after its latest snapshot; keep those writes with `qblock snapshot \
@@ -200,15 +211,8 @@ async fn check_previous_head(
     )
 }
 
-pub(crate) fn create_divergence_error(name: &str) -> anyhow::Error {
-    anyhow::anyhow!(
-        "volume {name:?} has data that its source lacks; `qblock mirror resync` keeps that in a \
-         snapshot, and lets the mirror continue"
-    )
-}
-
 /// Returns the first snapshot that a read of the head passes.
-pub(crate) fn find_snapshot_below_head(volume: &VolumeEntry) -> Option<&Snapshot> {
+fn find_snapshot_below_head(volume: &VolumeEntry) -> Option<&Snapshot> {
     (volume.iter_live_snapshots())
         .filter(|snapshot| volume.is_in_chain(snapshot.layer_id, volume.head_layer_id))
         .last()

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use qblock_audit::{Event, Outcome};
 use qblock_protocol::message::control::{
-    AdminCommand, AdminReply, Administer, AdministerWithOptions, Caller, ClientAction,
-    CommandOptions, ControlError, RecordAction, TargetIdentity, VolumeCommand,
+    AdminCommand, AdminReply, Administer, AdministerMirror, AdministerWithOptions, Caller,
+    ClientAction, CommandOptions, ControlError, MirrorCondition, RecordAction, TargetIdentity,
+    VolumeCommand,
 };
 use qblock_protocol::{Role, VolumeEntry};
 use tokio::time::timeout;
@@ -30,6 +31,12 @@ impl Admin {
     #[must_use]
     pub fn with_expected_target(&self, expected_target: Option<TargetIdentity>) -> Self {
         self.with_options(CommandOptions { expected_target, ..self.options.clone() })
+    }
+
+    /// See [`AdministerMirror`]. The result sends no options.
+    #[must_use]
+    pub fn with_mirror_condition(&self, condition: MirrorCondition) -> Self {
+        Self { mirror_condition: Some(condition), ..self.clone() }
     }
 
     fn with_options(&self, options: CommandOptions) -> Self {
@@ -58,6 +65,11 @@ impl Admin {
         &self,
         request: &Administer,
     ) -> Result<AdminReply, AdminError> {
+        if let Some(condition) = self.mirror_condition {
+            return self
+                .call_leader(&AdministerMirror { request: request.clone(), condition })
+                .await;
+        }
         if self.options == CommandOptions::default() && !self.is_operator() {
             return self.call_leader(request).await;
         }

@@ -1,12 +1,9 @@
 //! How far the replicas in this cluster are behind their sources.
 
-use qblock_protocol::{ClusterState, ReplicaRole, SnapshotCreator};
+use qblock_protocol::{ClusterState, MirrorCycle, ReplicaRole, SnapshotCreator, guard};
 use serde::Serialize;
 
-/// A mirror is overdue after this many intervals without a complete cycle.
-const MAX_MISSED_INTERVALS: u64 = 3;
-
-/// A pool into which a mirror copies.
+/// A pool into which a mirror copies. With several mirrors, the times are those of the most overdue one (M7).
 #[derive(Clone, Debug, Serialize)]
 pub struct MirrorStatus {
     pub pool: String,
@@ -32,18 +29,33 @@ pub struct ReplicaStatus {
     pub lag_seconds: Option<u64>,
 }
 
+/// A time in the future shows a wrong clock, and proves no recent cycle.
+fn compute_lag_seconds(start_unix_seconds: u64, unix_seconds: u64) -> u64 {
+    guard!(
+        "M7.future-time-is-lag",
+        unix_seconds.abs_diff(start_unix_seconds),
+        else unix_seconds.saturating_sub(start_unix_seconds)
+    )
+}
+
 pub fn summarize_mirrors(state: &ClusterState, unix_seconds: u64) -> Vec<MirrorStatus> {
-    let mirrors = state.pools().iter().filter_map(|(name, pool)| {
-        let cycle = pool.mirror.as_ref()?;
+    let compute_lag = |cycle: &MirrorCycle| {
         let start_seconds = cycle.complete_unix_seconds.unwrap_or(cycle.first_unix_seconds);
-        let lag_seconds = unix_seconds.saturating_sub(start_seconds);
+        compute_lag_seconds(start_seconds, unix_seconds)
+    };
+    let count_intervals = |it: &MirrorCycle| compute_lag(it) as f64 / it.interval_seconds as f64;
+    let mirrors = state.pools().iter().filter_map(|(name, pool)| {
+        let mut cycles = pool.mirrors.values().chain(&pool.mirror);
+        let cycle = (cycles.clone())
+            .max_by(|first, second| count_intervals(first).total_cmp(&count_intervals(second)))?;
+        let lag_seconds = compute_lag(cycle);
         Some(MirrorStatus {
             pool: name.clone(),
             interval_seconds: cycle.interval_seconds,
             last_cycle_unix_seconds: cycle.complete_unix_seconds,
             lag_seconds,
-            is_overdue: lag_seconds > MAX_MISSED_INTERVALS * cycle.interval_seconds,
-            error: cycle.error.clone(),
+            is_overdue: cycle.is_overdue(lag_seconds),
+            error: cycle.error.clone().or_else(|| cycles.find_map(|it| it.error.clone())),
         })
     });
     mirrors.collect()
@@ -55,10 +67,12 @@ pub fn summarize_replicas(state: &ClusterState, unix_seconds: u64) -> Vec<Replic
         let role = volume.replica?.role;
         let snapshots =
             volume.iter_live_snapshots().filter(|it| it.creator == SnapshotCreator::Mirror);
-        let snapshot = snapshots.max_by_key(|snapshot| snapshot.created_unix_seconds);
+        // The sources' clocks can have moved in either direction.
+        let snapshot = snapshots
+            .max_by_key(|it| (volume.is_in_chain(it.layer_id, volume.head_layer_id), it.layer_id));
         let lag_seconds = match role {
             ReplicaRole::Following => {
-                snapshot.map(|it| unix_seconds.saturating_sub(it.created_unix_seconds))
+                snapshot.map(|it| compute_lag_seconds(it.created_unix_seconds, unix_seconds))
             }
             ReplicaRole::Synchronized => Some(0),
             _ => None,

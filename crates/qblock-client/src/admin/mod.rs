@@ -35,8 +35,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, Caller, CommandOptions, ControlError, ControlReply,
-    DelegateFence, DelegateFenceOffer, FetchLatestState, ListPools, ListProcesses, NodeCommand,
-    OpenTarget, PoolStatus, ProcessStatus, ProtectionCommand, TargetIdentity, VolumeCommand,
+    DelegateFence, DelegateFenceOffer, FetchLatestState, ListPools, ListProcesses, MirrorCondition,
+    NodeCommand, OpenTarget, PoolStatus, ProcessStatus, ProtectionCommand, TargetIdentity,
+    VolumeCommand,
 };
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
@@ -164,6 +165,7 @@ pub struct Admin {
     trash_usage: Rc<RefCell<TrashUsageCache>>,
     own_caller: Option<Caller>,
     options: CommandOptions,
+    mirror_condition: Option<MirrorCondition>,
 }
 
 impl Admin {
@@ -172,6 +174,7 @@ impl Admin {
         Self {
             own_caller,
             options: CommandOptions::default(),
+            mirror_condition: None,
             cluster,
             retained_bytes: Rc::default(),
             trash_usage: Rc::default(),

@@ -20,7 +20,7 @@ pub enum DifferenceBase {
 }
 
 impl Client {
-    /// Lists the blocks in which the snapshot at `layer_id` can differ from `base`, including the doubtful
+    /// Lists the blocks in which the snapshot at `layer_id`, or else the head, can differ from `base`, including the doubtful
     /// ones (R21). Returns them as ascending ranges, and the end of the nonempty prefix of `range` that
     /// they cover. `range` must not be empty, and must start at a stripe.
     ///
@@ -29,11 +29,12 @@ impl Client {
     pub async fn list_differences(
         &self,
         volume_id: VolumeId,
-        layer_id: LayerId,
+        layer_id: Option<LayerId>,
         base: DifferenceBase,
         range: Range<u64>,
     ) -> Result<(Vec<Range<u64>>, u64), VolumeError> {
-        let reader = Reader::new(self.context(), volume_id, ReadTarget::Snapshot(layer_id));
+        let target = layer_id.map_or(ReadTarget::Head, ReadTarget::Snapshot);
+        let reader = Reader::new(self.context(), volume_id, target);
         let indexes = get_touched_indexes(&range, STRIPE_BYTES);
         let list_layers = async |base_layer_id| {
             let policy = WitnessPolicy::IfResponsive;

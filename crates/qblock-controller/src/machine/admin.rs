@@ -48,7 +48,8 @@ impl StateMachine {
     }
 
     pub(super) fn apply_admin_request(&mut self, request: AdminRequest) -> CommandResult {
-        let AdminRequest { request, options, unix_seconds, survey, audit_event } = request;
+        let AdminRequest { request, options, mirror_condition, unix_seconds, survey, audit_event } =
+            request;
         let Administer { request_id, command, pool, stored_fence } = request;
         let omits_parent_pool = options.omits_parent_pool;
         let context = CommandContext {
@@ -62,6 +63,9 @@ impl StateMachine {
         self.run_once(request_id, |machine| {
             let result = machine
                 .check_target(&command, &options)
+                .and_then(|()| {
+                    machine.check_mirror_condition(&command, mirror_condition.as_deref())
+                })
                 .and_then(|()| machine.apply_admin_command(command.clone(), context));
             if let Some(line) =
                 audit_event.and_then(|event| format_command_line(&event, &command, &result))

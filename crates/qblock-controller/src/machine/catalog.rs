@@ -6,8 +6,8 @@ use std::iter::successors;
 use qblock_protocol::SnapshotCreator::User;
 use qblock_protocol::message::control::{ControlError, OpenTarget, VolumeCommand};
 use qblock_protocol::{
-    AttachEpoch, BLOCK_BYTES, MAX_CATALOG_BYTES, Parent, Snapshot, VolumeEntry, VolumeId,
-    VolumeLimits, guard,
+    AttachEpoch, BLOCK_BYTES, MAX_CATALOG_BYTES, MAX_CLONE_DEPTH, Parent, Snapshot, VolumeEntry,
+    VolumeId, VolumeLimits, guard,
 };
 
 use super::access::{check_closed, check_no_active_claim, restore_closed_claims};
@@ -19,8 +19,6 @@ use crate::validation::{
     ensure_argument, ensure_condition, ensure_value, validate_name, validate_volume_size,
 };
 
-/// A read of an unwritten block costs one quorum read per ancestor.
-const MAX_CLONE_DEPTH: usize = 64;
 const MAX_LISTED_CLONES: usize = 20;
 
 /// The parts of an `AdminRequest` that a command needs besides its own arguments.

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use qblock_audit::Event;
 use qblock_protocol::message::control::{
     AddBlockLoss, Administer, AttachWriter, ChangeRefusal, ChangeRequest, CommandOptions,
-    ControlError, DecidedChange, Detach, Hold, HolderAction, NodeDescription, ReportClaims,
+    ControlError, DecidedChange, Detach, Hold, HolderAction, MirrorCondition, NodeDescription,
+    ReportClaims,
 };
 use qblock_protocol::message::position::{RecordPosition, WitnessIds};
 use qblock_protocol::message::session::Witness;
@@ -169,6 +170,7 @@ pub(crate) struct AdminRequest {
     pub request: Administer,
     /// `caller` is the one whose rights apply.
     pub options: Box<CommandOptions>,
+    pub mirror_condition: Option<Box<MirrorCondition>>,
     pub unix_seconds: u64,
     pub survey: Survey,
     /// `None` in a process without an audit trail.

@@ -137,6 +137,9 @@ impl StateMachine {
 
 /// Records that a backup or a cache of any existing snapshot can differ from its later content.
 fn record_loss_change(volume: &mut VolumeEntry) {
+    if guard!("M6.loss-ends-synchronization") {
+        volume.end_synchronization();
+    }
     volume.loss_layer_id = volume.head_layer_id;
     volume.loss_change_count = volume.loss_change_count.saturating_add(1);
 }

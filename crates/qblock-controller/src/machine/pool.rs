@@ -1,10 +1,12 @@
 //! Pools, with their quotas and schedules.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{ControlError, PoolCommand};
-use qblock_protocol::{BLOCK_BYTES, MirrorCycle, Pool, Pools, Schedule};
+use qblock_protocol::{BLOCK_BYTES, MirrorCycle, Pool, Pools, ReplicaRole, Schedule, guard};
 
+use super::replica::create_earlier_mirror_error;
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, ensure_value, validate_name};
 
@@ -69,13 +71,27 @@ impl StateMachine {
                 let schedule = get_pool_mut(&mut pools, name)?.schedules.remove(&schedule_name);
                 schedule.ok_or(ControlError::ScheduleNotFound { name: schedule_name })?;
             }
-            PoolCommand::RecordMirrorCycle { interval, result } => {
-                let cycle = get_pool_mut(&mut pools, name)?.mirror.get_or_insert(MirrorCycle {
-                    interval_seconds: 0,
-                    first_unix_seconds: unix_seconds,
-                    complete_unix_seconds: None,
-                    error: None,
+            PoolCommand::RecordMirrorCycle { .. } => return Err(create_earlier_mirror_error()),
+            PoolCommand::RecordLinkCycle { link_id, interval, result } => {
+                self.check_terms_enabled("a mirror")?;
+                let used_ids = self.list_used_link_ids(&name);
+                let Pool { mirror, mirrors, .. } = get_pool_mut(&mut pools, name)?;
+                let link_id = guard!("M7.record-per-link", link_id, else 0);
+                // A stopped mirror whose replicas were deleted, or follow another link, protects nothing.
+                mirrors.retain(|id, cycle| {
+                    *id == link_id
+                        || used_ids.contains(id)
+                        || !cycle.is_overdue(unix_seconds.abs_diff(cycle.reported_unix_seconds))
                 });
+                let cycle =
+                    mirrors.entry(link_id).or_insert(mirror.take().unwrap_or(MirrorCycle {
+                        interval_seconds: 0,
+                        first_unix_seconds: unix_seconds,
+                        complete_unix_seconds: None,
+                        error: None,
+                        reported_unix_seconds: 0,
+                    }));
+                cycle.reported_unix_seconds = unix_seconds;
                 cycle.interval_seconds = validate_seconds("interval", interval, 1)?;
                 match result {
                     Some(Ok(duration)) => {
@@ -91,6 +107,26 @@ impl StateMachine {
         }
         self.state.publish_pools(pools);
         Ok(Output::Pools)
+    }
+
+    /// Without this, a link's last cycle would be overdue for good after a failover.
+    pub(super) fn remove_unused_mirrors(&mut self, pool_name: &str) {
+        let (used_ids, mut pools) =
+            (self.list_used_link_ids(pool_name), self.cluster().pools().clone());
+        let Some(pool) = pools.get_mut(pool_name) else { return };
+        pool.mirror.take_if(|_| used_ids.is_empty());
+        pool.mirrors.retain(|link_id, _| used_ids.contains(link_id));
+        if pools != *self.cluster().pools() {
+            self.state.publish_pools(pools);
+        }
+    }
+
+    /// Lists the links from which the pool's replicas expect further cycles.
+    fn list_used_link_ids(&self, pool_name: &str) -> BTreeSet<u32> {
+        let volumes = (self.cluster().iter_volumes())
+            .filter(|volume| volume.pool.as_deref() == Some(pool_name) && volume.trash.is_none());
+        let replicas = volumes.filter_map(|volume| volume.replica);
+        replicas.filter(|it| it.role != ReplicaRole::Orphaned).map(|it| it.link_id).collect()
     }
 
     pub(super) fn set_pool_usage(&mut self, usages: Vec<(String, u64)>) {

@@ -20,7 +20,7 @@ impl StateMachine {
         context: &CommandContext,
     ) -> CommandResult {
         let unix_seconds = context.unix_seconds;
-        let volume = restore_closed_claims(match command {
+        let mut volume = restore_closed_claims(match command {
             ProtectionCommand::Restore { .. } | ProtectionCommand::Purge { .. } => {
                 self.get_volume(volume_id)?
             }
@@ -30,7 +30,11 @@ impl StateMachine {
             ProtectionCommand::SetProtected { is_protected } => {
                 Ok(self.publish_volume(VolumeEntry { is_protected, ..volume }))
             }
-            ProtectionCommand::Restore { name } => self.restore_from_trash(volume, name, context),
+            ProtectionCommand::Restore { name } => {
+                // No cycle has shown it a forced promotion of its source meanwhile.
+                volume.end_synchronization();
+                self.restore_from_trash(volume, name, context)
+            }
             ProtectionCommand::Purge { requires_expiry } => {
                 self.purge_from_trash(volume, requires_expiry, unix_seconds)
             }
@@ -58,10 +62,10 @@ impl StateMachine {
                 snapshot,
                 loss_change_count: loss_count,
                 keeps_head,
-                replica,
+                ..
             } => {
                 check_owner(&volume, &owner)?;
-                self.finish_receive(volume, snapshot, loss_count, keeps_head, replica, context)
+                self.finish_receive(volume, snapshot, loss_count, keeps_head, context)
             }
             ProtectionCommand::AbortReceive { owner } => match check_owner(&volume, &owner) {
                 Ok(()) => self.abort_receive(volume, unix_seconds),
@@ -70,7 +74,7 @@ impl StateMachine {
             ProtectionCommand::Demote => self.demote_volume(volume, false, context),
             ProtectionCommand::Resync => self.demote_volume(volume, true, context),
             ProtectionCommand::Promote { is_forced } => {
-                self.promote_volume(volume, is_forced, unix_seconds)
+                self.promote_volume(volume, is_forced, context)
             }
             ProtectionCommand::MarkOrphaned => self.mark_replica_orphaned(volume),
             ProtectionCommand::RenameSnapshot { layer_id, new_name, origin } => {
@@ -80,9 +84,16 @@ impl StateMachine {
                 base_layer_id: layer_id,
                 snapshot,
                 loss_change_count: loss_count,
-                replica,
-            } => self
-                .add_unchanged_snapshot(volume, layer_id, snapshot, loss_count, replica, context),
+                ..
+            } => self.add_unchanged_snapshot(volume, layer_id, snapshot, loss_count, context),
+            ProtectionCommand::EnsureTerm => Ok(self.ensure_term(volume, context)),
+            ProtectionCommand::AdoptTerm { term, link_id, retained_layer_ids } => {
+                self.adopt_term(volume, term, link_id, &retained_layer_ids, context)
+            }
+            ProtectionCommand::HandOver { successor, cluster_id, end_layer_id } => {
+                self.hand_over_volume(volume, successor, cluster_id, end_layer_id)
+            }
+            ProtectionCommand::MarkSynchronized => self.mark_replica_synchronized(volume),
         }
     }
 

@@ -6,7 +6,7 @@ use qblock_protocol::message::control::{
     ControlError, OpenTarget, ReceivedSnapshot, ReceivedVolume,
 };
 use qblock_protocol::{
-    ClaimState, ClusterVersion, Holder, LayerId, Receive, Replica, Snapshot, VolumeEntry, guard,
+    ClaimState, ClusterVersion, Holder, LayerId, Receive, Snapshot, VolumeEntry, guard,
 };
 use shell_words::quote;
 
@@ -102,7 +102,6 @@ impl StateMachine {
         snapshot: ReceivedSnapshot,
         loss_change_count: u32,
         keeps_head: bool,
-        replica: Option<Replica>,
         context: &CommandContext,
     ) -> CommandResult {
         let ReceivedSnapshot { name, size_bytes, created_unix_seconds, creator, origin } = snapshot;
@@ -133,7 +132,6 @@ impl StateMachine {
         self.end_receive(&mut volume, keeps_head);
         volume.is_unwritten_since_receive =
             volume.replica.is_none() && self.cluster().cluster_version() >= ClusterVersion::V5;
-        volume.replica = volume.replica.map(|current| replica.unwrap_or(current));
         Ok(self.publish_volume(volume))
     }
 
@@ -192,12 +190,9 @@ pub(super) fn check_not_receiving(volume: &VolumeEntry) -> Result<(), ControlErr
 }
 
 pub(super) fn check_owner(volume: &VolumeEntry, owner: &Holder) -> Result<(), ControlError> {
-    ensure_argument!(
-        volume.receive.as_ref().is_some_and(|receive| receive.owner == *owner)
-            || !guard!("protection.only-owner-finishes"),
-        "the receive into volume {:?} was rolled back, after a promotion or a lost connection to the \
-         controllers; run the command again",
-        volume.name
-    );
-    Ok(())
+    let is_owner = volume.receive.as_ref().is_some_and(|receive| receive.owner == *owner);
+    match is_owner || !guard!("protection.only-owner-finishes") {
+        true => Ok(()),
+        false => Err(ControlError::from_rolled_back_receive(&volume.name)),
+    }
 }

@@ -1,7 +1,7 @@
 //! A state machine whose fences and deletions complete at once.
 
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, CommandOptions, ControlError, VolumeCommand,
+    AdminCommand, Administer, CommandOptions, ControlError, MirrorCondition, VolumeCommand,
 };
 use qblock_protocol::{AttachEpoch, Revision, VersionRange};
 
@@ -34,6 +34,16 @@ impl Catalog {
         pool: Option<&str>,
         options: &CommandOptions,
     ) -> Result<(), ControlError> {
+        self.run_request(command, pool, options, None)
+    }
+
+    pub fn run_request(
+        &mut self,
+        command: AdminCommand,
+        pool: Option<&str>,
+        options: &CommandOptions,
+        mirror_condition: Option<MirrorCondition>,
+    ) -> Result<(), ControlError> {
         let mut stored_fence = None;
         loop {
             self.last_request_id += 1;
@@ -44,6 +54,7 @@ impl Catalog {
             let output = self.machine.apply_admin_request(AdminRequest {
                 request,
                 options,
+                mirror_condition: mirror_condition.map(Box::new),
                 unix_seconds: 0,
                 survey,
                 audit_event: None,

@@ -103,6 +103,7 @@ fn generate_command(machine: &StateMachine, rng: &mut SmallRng) -> Command {
             let command = generate_admin_command(rng);
             let request = Administer { stored_fence, ..Administer::new(request_id, command) };
             let request = AdminRequest {
+                mirror_condition: None,
                 request,
                 options: Default::default(),
                 unix_seconds: 1000,
@@ -228,6 +229,7 @@ fn create_volume_command(request_id: u64, command: VolumeCommand) -> Command {
     let command = AdminCommand::Volume { name: "workstation-00001".into(), command };
     let request = Administer::new(request_id, command);
     let request = AdminRequest {
+        mirror_condition: None,
         request,
         options: Default::default(),
         unix_seconds: 1_800_000_000,

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use qblock_audit::{Event, Outcome};
 use qblock_protocol::message::control::{
-    AdminCommand, AdminReply, Administer, AdministerWithOptions, BeginRebuild, Caller,
-    CommandOptions, ControlError, HolderAction, MAX_CONTROL_WAIT, NodeCommand, PrepareRebuild,
-    ProtectionCommand, ReceivedVolume, RestoreState, VolumeCommand,
+    AdminCommand, AdminReply, Administer, AdministerMirror, AdministerWithOptions, BeginRebuild,
+    Caller, CommandOptions, ControlError, HolderAction, MAX_CONTROL_WAIT, MirrorCondition,
+    NodeCommand, PrepareRebuild, ProtectionCommand, ReceivedVolume, RestoreState, VolumeCommand,
 };
 use qblock_protocol::{GroupId, Liveness, MAX_STATE_BYTES, NodeEntry, NodeMode, Revision, Role};
 use qblock_rpc::ServerConnection;
@@ -40,7 +40,25 @@ impl Leader {
     pub async fn handle_administer_with_options(
         &self,
         connection: &ServerConnection,
-        AdministerWithOptions { mut request, mut options }: AdministerWithOptions,
+        AdministerWithOptions { request, options }: AdministerWithOptions,
+    ) -> HandlerResult<AdminReply> {
+        self.serve_admin_request(connection, request, options, None).await
+    }
+
+    pub async fn handle_administer_mirror(
+        &self,
+        connection: &ServerConnection,
+        AdministerMirror { request, condition }: AdministerMirror,
+    ) -> HandlerResult<AdminReply> {
+        self.serve_admin_request(connection, request, Default::default(), Some(condition)).await
+    }
+
+    async fn serve_admin_request(
+        &self,
+        connection: &ServerConnection,
+        mut request: Administer,
+        mut options: CommandOptions,
+        condition: Option<MirrorCondition>,
     ) -> HandlerResult<AdminReply> {
         let peer = connection.peer();
         let (caller, permission) = match self.identify_caller(peer, options.caller.take()) {
@@ -64,7 +82,8 @@ impl Leader {
         let Administer { request_id, command, .. } = request.clone();
         let audit_event = is_audit_replicated(&*self.replica.log).then(|| Box::new(event.clone()));
         let is_line_in_entry = audit_event.is_some();
-        let result = self.run_authorized_request(&caller, request, options, audit_event).await;
+        let result =
+            self.run_authorized_request(&caller, request, options, condition, audit_event).await;
         if !is_line_in_entry {
             self.write_command_line(request_id, &event, &command, &result);
         }
@@ -105,6 +124,7 @@ impl Leader {
         caller: &Caller,
         request: Administer,
         options: CommandOptions,
+        condition: Option<MirrorCondition>,
         audit_event: Option<Box<Event>>,
     ) -> HandlerResult<Output> {
         let (request_id, deadline) = (request.request_id, Instant::now() + MAX_CONTROL_WAIT);
@@ -116,8 +136,8 @@ impl Leader {
         }
         self.wait_before_command(request_id).await?;
         let recorded_result = || self.borrow_machine().get_result(request_id);
-        match self.run_admin_request(caller, request, options, audit_event.clone(), deadline).await
-        {
+        let event = audit_event.clone();
+        match self.run_admin_request(caller, request, options, condition, event, deadline).await {
             Err(HandlerError::Refused(error)) => match recorded_result() {
                 Some(result) => Ok(result?),
                 None => {
@@ -179,6 +199,7 @@ impl Leader {
         caller: &Caller,
         request: Administer,
         options: CommandOptions,
+        condition: Option<MirrorCondition>,
         audit_event: Option<Box<Event>>,
         deadline: Instant,
     ) -> HandlerResult<Output> {
@@ -195,8 +216,9 @@ impl Leader {
         // An entry that is appended without a majority commits when one returns, however late.
         self.confirm_state().await?;
         let unix_seconds = self.replica.get_unix_seconds();
+        let (options, mirror_condition) = (options.into(), condition.map(Box::new));
         let request =
-            AdminRequest { request, options: options.into(), unix_seconds, survey, audit_event };
+            AdminRequest { request, options, mirror_condition, unix_seconds, survey, audit_event };
         loop {
             let output = match find_result() {
                 Some(result) => result?,

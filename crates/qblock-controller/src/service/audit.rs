@@ -92,6 +92,10 @@ fn get_protection_action(command: &ProtectionCommand) -> &'static str {
         P::RenameSnapshot { .. } => "snapshot.rename",
         P::AddUnchangedSnapshot { .. } => "snapshot.create",
         P::MarkOrphaned => "mirror.orphan",
+        P::EnsureTerm => "mirror.ensure_term",
+        P::AdoptTerm { .. } => "mirror.adopt",
+        P::HandOver { .. } => "mirror.hand_over",
+        P::MarkSynchronized => "mirror.synchronize",
     }
 }
 
@@ -111,6 +115,8 @@ fn get_pool_action(command: &PoolCommand) -> &'static str {
         PoolCommand::Delete => "pool.delete",
         PoolCommand::CreateSchedule { .. } => "schedule.create",
         PoolCommand::DeleteSchedule { .. } => "schedule.delete",
-        PoolCommand::RecordMirrorCycle { .. } => "mirror.report",
+        PoolCommand::RecordMirrorCycle { .. } | PoolCommand::RecordLinkCycle { .. } => {
+            "mirror.report"
+        }
     }
 }

@@ -134,6 +134,7 @@ impl Service {
             .add_leader_route(Leader::handle_get_rate_window)
             .add_leader_route(Leader::handle_administer)
             .add_leader_route(Leader::handle_administer_with_options)
+            .add_leader_route(Leader::handle_administer_mirror)
             .add_leader_route(Leader::handle_record_action)
             .add_leader_route(Leader::handle_report_process)
             .add_leader_route(Leader::handle_list_processes)

@@ -1,13 +1,19 @@
 //! `mirror run`: copies the volumes of a pool, with their snapshots and parents, from another cluster.
 //!
 //! It keeps no state. Each cycle compares the two catalogs, so it can be killed at any step.
+//! `docs/mirror-rules.md` has the rules M1 to M7.
 
+mod copy;
+mod decision;
+mod entries;
 mod names;
 mod plan;
+mod tasks;
 mod volume;
 
-use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,13 +23,12 @@ use qblock_client::{ClientKind, ClusterDirectory};
 use qblock_protocol::message::control::{
     AdminCommand, ControlError, PoolCommand, ProtectionCommand,
 };
-use qblock_protocol::{LayerId, ReplicaRole, VolumeId};
+use qblock_protocol::{ClusterVersion, ReplicaRole, VolumeEntry, VolumeId};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::site::{Site, is_present};
-use crate::target::wait_for_rollback;
+use crate::site::{Site, SiteConnection, is_present};
 
 /// Most volumes have few changes, and wait for their commands.
 const MAX_CONCURRENT_VOLUMES: usize = 8;
@@ -34,6 +39,8 @@ pub struct Mirror {
     /// Only recorded, for the alert.
     pub interval: Duration,
     pub max_bytes_per_second: Option<u64>,
+    /// An operator's single cycle waits for other mirrors' copies, and takes a handover from any other site (M2).
+    pub is_single_cycle: bool,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -53,15 +60,10 @@ struct Cycle<'a> {
     copied_bytes: Cell<u64>,
     /// The time at which the bandwidth limit permits the next change.
     next_change_time: Cell<Instant>,
-}
-
-/// What a cycle needs of one volume of the source.
-#[derive(Default)]
-struct Task {
-    is_in_pool: bool,
-    /// The snapshots that have clones among the other tasks.
-    parent_layer_ids: BTreeSet<LayerId>,
-    ancestor_count: usize,
+    /// The source's volumes whose task has failed.
+    failed_volume_ids: RefCell<BTreeSet<VolumeId>>,
+    /// Why the copied volumes can be outdated. The pool's record shows them as the cycle's error.
+    warnings: RefCell<Vec<String>>,
 }
 
 impl Mirror {
@@ -71,22 +73,45 @@ impl Mirror {
         source: &ClusterDirectory,
         target: &ClusterDirectory,
     ) -> Result<CycleReport> {
-        let start_time = Instant::now();
-        let cluster_ids = [source, target].map(|it| it.certificate().cluster_id.get());
-        let cycle = Cycle {
-            mirror: self,
-            source: Site::connect(source, "mirror", ClientKind::ReadOnly)?,
-            target: Site::connect(target, "mirror", ClientKind::ReadWrite)?,
-            link_id: (xxh3_64(&(cluster_ids[0] ^ cluster_ids[1]).to_le_bytes()) as u32).max(1),
-            copied_bytes: Cell::new(0),
-            next_change_time: Cell::new(start_time),
-        };
+        self.run_connected_cycle(SiteConnection::connect(source)?, SiteConnection::connect(target)?)
+            .await
+    }
+
+    /// Like [`Self::run_cycle`]. It follows the simulator's rules for determinism.
+    pub async fn run_connected_cycle(
+        &self,
+        source: SiteConnection,
+        target: SiteConnection,
+    ) -> Result<CycleReport> {
+        let source = Site::new(source, "mirror", ClientKind::ReadOnly);
+        let target = Site::new(target, "mirror", ClientKind::ReadWrite);
+        let (start_time, cluster_ids) =
+            (Instant::now(), [source.cluster_id.get(), target.cluster_id.get()]);
         ensure!(
             cluster_ids[0] != cluster_ids[1],
             "--source and --cluster are the same cluster; run the mirror against the second site"
         );
+        // The target's state must be the older one (M3).
+        target.admin.merge_leader_state().await?;
+        check_cluster_version(&target, "this cluster")?;
+        let cycle = Cycle {
+            mirror: self,
+            source,
+            target,
+            link_id: (xxh3_64(&(cluster_ids[0] ^ cluster_ids[1]).to_le_bytes()) as u32).max(1),
+            copied_bytes: Cell::new(0),
+            next_change_time: Cell::new(start_time),
+            failed_volume_ids: RefCell::default(),
+            warnings: RefCell::default(),
+        };
         let result = cycle.copy_pool().await;
-        let outcome = result.as_ref().map(|_| start_time.elapsed()).map_err(|it| format!("{it:#}"));
+        let warnings = cycle.warnings.take();
+        warnings.iter().for_each(|message| tracing::warn!("{message}"));
+        let outcome = match (&result, warnings.into_iter().next()) {
+            (Err(error), _) => Err(format!("{error:#}")),
+            (Ok(_), Some(message)) => Err(message),
+            (Ok(_), None) => Ok(start_time.elapsed()),
+        };
         let recorded = cycle.record_cycle(Some(outcome)).await;
         let volume_count = result?;
         recorded.context("cannot record the cycle")?;
@@ -94,24 +119,40 @@ impl Mirror {
     }
 }
 
+fn check_cluster_version(site: &Site, description: &str) -> Result<()> {
+    let version = site.get_state().cluster_version();
+    ensure!(
+        version >= ClusterVersion::V5,
+        "{description} has cluster version {version}, and a mirror needs version 5 at both sites; complete the \
+         upgrade there with `qblock upgrade finalize`"
+    );
+    Ok(())
+}
+
 impl Cycle<'_> {
     /// Returns the number of the pool's volumes that now have a new snapshot at the target.
     async fn copy_pool(&self) -> Result<usize> {
         let name = &self.mirror.pool_name;
         self.source.admin.merge_leader_state().await.context("cannot reach the source")?;
+        check_cluster_version(&self.source, "the source")?;
         if !self.source.get_state().pools().contains_key(name) {
             let error = ControlError::PoolNotFound { name: name.clone() };
             return Err(error).context("cannot find the pool at the source");
         }
-        wait_for_rollback(&self.target, |volume| volume.replica.is_some()).await?;
         self.create_pool(name).await?;
-        if self.target.get_state().pools().get(name).is_some_and(|pool| pool.mirror.is_none()) {
+        if self
+            .target
+            .get_state()
+            .pools()
+            .get(name)
+            .is_some_and(|pool| !pool.mirrors.contains_key(&self.link_id))
+        {
             self.record_cycle(None).await?;
         }
         let tasks = self.list_tasks();
         let (mut errors, mut volume_count) = (Vec::new(), 0);
-        for &volume_id in tasks.keys() {
-            errors.extend(self.assign_name(volume_id).await.err());
+        for (&volume_id, task) in &tasks {
+            errors.extend(self.assign_name(volume_id, task).await.err());
         }
         // A parent precedes its clones.
         for ancestor_count in BTreeSet::from_iter(tasks.values().map(|task| task.ancestor_count)) {
@@ -134,51 +175,33 @@ impl Cycle<'_> {
         Ok(volume_count)
     }
 
-    fn list_tasks(&self) -> BTreeMap<VolumeId, Task> {
-        let (state, mut tasks) = (self.source.get_state(), BTreeMap::<_, Task>::new());
-        let pool_name = Some(&self.mirror.pool_name);
-        for volume in state.iter_volumes().filter(|volume| volume.pool.as_ref() == pool_name) {
-            // A replica at the source belongs to the mirror of the other direction.
-            if !is_present(volume) || volume.is_incomplete || !plan::is_original(volume) {
-                continue;
-            }
-            tasks.entry(volume.volume_id).or_default().is_in_pool = true;
-            let mut next_parent = volume.parent;
-            while let Some(parent) = next_parent {
-                tasks.entry(parent.volume_id).or_default().parent_layer_ids.insert(parent.layer_id);
-                next_parent = state.get_volume(parent.volume_id).and_then(|it| it.parent);
-            }
-        }
-        // A clone has a higher identifier than its parent.
-        for volume_id in Vec::from_iter(tasks.keys().copied()) {
-            let parent = state.get_volume(volume_id).and_then(|volume| volume.parent);
-            let count = parent.map_or(0, |parent| tasks[&parent.volume_id].ancestor_count + 1);
-            tasks.entry(volume_id).or_default().ancestor_count = count;
-        }
-        tasks
-    }
-
     /// A replica outlasts its source, because a mirror also protects against a wrong deletion.
     async fn mark_orphans(&self) -> Result<()> {
-        let mut replicas =
-            Vec::from_iter(self.target.get_state().iter_volumes().filter_map(|volume| {
-                let replica = volume.replica.filter(|it| it.link_id == self.link_id)?;
-                (is_present(volume) && replica.role != ReplicaRole::Orphaned)
-                    .then(|| (volume.volume_id, volume.compute_lineage_id(self.target.cluster_id)))
-            }));
+        let is_live = |volume: &&Arc<VolumeEntry>| {
+            is_present(volume) && volume.get_role() != Some(ReplicaRole::Orphaned)
+        };
+        let replicas = Vec::from_iter(
+            (self.target.get_state().iter_volumes().filter(is_live))
+                .filter(|volume| volume.replica.is_some_and(|it| it.link_id == self.link_id))
+                .cloned(),
+        );
         // The source's state must be the newer one, because another pool's mirror also creates replicas.
         self.source.admin.merge_leader_state().await.context("cannot reach the source")?;
         let lineage_ids = BTreeSet::from_iter(
-            (self.source.get_state().iter_volumes())
-                .filter(|volume| is_present(volume))
+            (self.source.get_state().iter_volumes().filter(is_live))
                 .map(|volume| volume.compute_lineage_id(self.source.cluster_id)),
         );
-        replicas.retain(|(_, lineage_id)| !lineage_ids.contains(lineage_id));
-        for (volume_id, _) in replicas {
-            self.target
-                .admin
-                .run_protection_command(volume_id, ProtectionCommand::MarkOrphaned)
-                .await?;
+        for replica in replicas {
+            if lineage_ids.contains(&replica.compute_lineage_id(self.target.cluster_id)) {
+                continue;
+            }
+            let (admin, command) = (self.bind_target(&replica), ProtectionCommand::MarkOrphaned);
+            match admin.run_protection_command(replica.volume_id, command).await {
+                Err(AdminError::Refused(
+                    ControlError::TargetReplaced { .. } | ControlError::VolumeDeleted { .. },
+                )) => {}
+                result => result?,
+            }
         }
         Ok(())
     }
@@ -198,7 +221,7 @@ impl Cycle<'_> {
 
     async fn record_cycle(&self, result: Option<Result<Duration, String>>) -> Result<()> {
         let (name, interval) = (self.mirror.pool_name.clone(), self.mirror.interval);
-        let command = PoolCommand::RecordMirrorCycle { interval, result };
+        let command = PoolCommand::RecordLinkCycle { link_id: self.link_id, interval, result };
         Ok(self.target.admin.run_command(AdminCommand::Pool { name, command }).await.map(drop)?)
     }
 

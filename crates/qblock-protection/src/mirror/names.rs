@@ -4,9 +4,13 @@ use std::fmt::Display;
 
 use anyhow::{Context, Result, ensure};
 use qblock_protocol::message::control::{ProtectionCommand, VolumeCommand};
-use qblock_protocol::{SnapshotOrigin, VolumeEntry, VolumeId};
+use qblock_protocol::{VolumeEntry, VolumeId};
 
 use super::Cycle;
+use super::decision::Decision;
+use super::entries::{Entries, OutdatedEntries};
+use super::tasks::Task;
+use crate::site::is_present;
 
 /// Leaves space for a suffix within the limit of a name.
 const MAX_RENAMED_BYTES: usize = 112;
@@ -14,59 +18,93 @@ const MAX_RENAMED_BYTES: usize = 112;
 impl Cycle<'_> {
     /// Renames the replica of the source's `volume_id`, or frees the name for a new one. This can rename another
     /// volume's replica, so it must not run beside any other step.
-    pub(super) async fn assign_name(&self, volume_id: VolumeId) -> Result<()> {
-        let Ok((source, target)) = self.get_entries(volume_id) else { return Ok(()) };
-        if target
-            .as_ref()
-            .is_some_and(|target| target.replica.is_none() || target.name == source.name)
-        {
-            return Ok(());
-        }
-        let rename_replicas = async {
-            self.free_volume_name(&source.name).await?;
-            match &target {
-                Some(target) => self.rename_replica(target, source.name.clone()).await,
-                None => Ok(()),
+    pub(super) async fn assign_name(&self, volume_id: VolumeId, task: &Task) -> Result<()> {
+        let Ok(cached) = self.get_cached_entries(volume_id) else { return Ok(()) };
+        let is_misnamed = |Entries { source, target, .. }: &Entries<'_>| match target {
+            Some(target) => target.name != source.name,
+            None => {
+                self.target.get_state().find_volume(&source.name).is_some_and(|it| is_present(it))
             }
         };
-        rename_replicas
-            .await
-            .with_context(|| format!("cannot give a replica the name {:?}", source.name))
+        if !is_misnamed(&cached) {
+            return Ok(());
+        }
+        let rename_replicas = async |entries: &mut Entries<'_>| {
+            // An outdated source has an outdated name.
+            let is_source = match entries.target {
+                Some(_) => {
+                    matches!(entries.decide_direction(task.is_parent()), Decision::Follow { .. })
+                }
+                None => self.needs_new_replica(volume_id, task),
+            };
+            if is_source && is_misnamed(entries) {
+                self.free_volume_name(&entries.source).await?;
+                if let Some(target) = &entries.target {
+                    self.rename_replica(target, entries.source.name.clone()).await?;
+                }
+            }
+            Ok(())
+        };
+        (self.run_with_restarts(volume_id, rename_replicas).await.map(drop))
+            .with_context(|| format!("cannot give a replica the name {:?}", cached.source.name))
     }
 
-    /// Renames the replica of a renamed or deleted volume that has `name`.
-    async fn free_volume_name(&self, name: &str) -> Result<()> {
-        let Some(other) = self.target.get_state().find_volume(name).cloned() else { return Ok(()) };
+    /// Renames the replica of a renamed or deleted volume that had the name of `source`.
+    async fn free_volume_name(&self, source: &VolumeEntry) -> Result<()> {
+        let find_other = || {
+            let other = self.target.get_state().find_volume(&source.name).cloned();
+            let lineage_id = source.compute_lineage_id(self.source.cluster_id);
+            // Another cycle can have renamed or created the replica of `source` meanwhile.
+            other.filter(|it| {
+                is_present(it)
+                    && (it.compute_lineage_id(self.target.cluster_id) != lineage_id
+                        || self
+                            .find_replica(source)
+                            .is_some_and(|replica| replica.volume_id != it.volume_id))
+            })
+        };
+        let Some(other) = find_other() else { return Ok(()) };
         ensure!(
-            other.replica.is_some_and(|replica| replica.link_id == self.link_id),
+            other.replica.is_some_and(|replica| replica.link_id == self.link_id)
+                || other.successor.is_some_and(|it| it.cluster_id == self.source.cluster_id),
             "this site has an unrelated volume of that name; rename or delete it"
         );
-        self.rename_replica(&other, format_old_name(name, other.volume_id)).await
-    }
-
-    /// Renames the replica's snapshots whose names the source's `volume_id` has for other snapshots, so that no
-    /// name has different contents at the two sites.
-    pub(super) async fn free_snapshot_names(&self, volume_id: VolumeId) -> Result<()> {
-        let (source, Some(target)) = self.get_entries(volume_id)? else { return Ok(()) };
-        for snapshot in self.create_pair(&source, Some(&target)).list_name_conflicts() {
-            let identity = self.target.compute_identity(&target, snapshot);
-            let command = ProtectionCommand::RenameSnapshot {
-                layer_id: snapshot.layer_id,
-                new_name: format_old_name(&snapshot.name, snapshot.layer_id),
-                origin: snapshot.origin.unwrap_or(SnapshotOrigin { identity, is_mirrored: false }),
-            };
-            (self.target.admin.run_protection_command(target.volume_id, command).await)
-                .with_context(|| {
-                    format!("cannot rename the replica's snapshot {:?}", snapshot.name)
-                })?;
-        }
-        Ok(())
+        self.wait_for_receive(other.volume_id).await?;
+        let Some(other) = find_other().filter(|it| it.volume_id == other.volume_id) else {
+            return Ok(());
+        };
+        self.rename_replica(&other, format_old_name(&other.name, other.volume_id)).await
     }
 
     async fn rename_replica(&self, replica: &VolumeEntry, new_name: String) -> Result<()> {
+        ensure!(replica.replica.is_some(), OutdatedEntries);
         // No gateway can be writing to a replica.
         let command = VolumeCommand::ForceRename { new_name };
-        Ok(self.target.admin.change_volume(&replica.name, command).await?)
+        Ok(self.bind_target(replica).change_volume(&replica.name, command).await?)
+    }
+}
+
+impl Entries<'_> {
+    /// Renames the replica's snapshots whose names the source has for other snapshots, so that no name has
+    /// different contents at the two sites. Reloads the entries if it has renamed any.
+    pub async fn free_snapshot_names(&mut self) -> Result<()> {
+        let conflicts = self.create_pair().list_name_conflicts();
+        if conflicts.is_empty() {
+            return Ok(());
+        }
+        for snapshot in conflicts {
+            let command = ProtectionCommand::RenameSnapshot {
+                layer_id: snapshot.layer_id,
+                new_name: format_old_name(&snapshot.name, snapshot.layer_id),
+                origin: self
+                    .get_target()?
+                    .compute_snapshot_origin(self.cycle.target.cluster_id, snapshot),
+            };
+            (self.run_at_target(command).await).with_context(|| {
+                format!("cannot rename the replica's snapshot {:?}", snapshot.name)
+            })?;
+        }
+        self.reload_entries().await
     }
 }
 

@@ -1,32 +1,43 @@
-//! The decisions of a mirror about one volume and its replica. They depend only on the two entries.
+//! Which snapshots a mirror copies, renames and deletes (M4, M6). The results depend only on the two entries.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qblock_protocol::{ClusterId, LayerId, ReplicaRole, Snapshot, SnapshotCreator, VolumeEntry};
-
-use crate::target::find_snapshot_below_head;
+use qblock_protocol::{
+    ClusterId, LayerId, Snapshot, SnapshotCreator, SnapshotIdentity, VolumeEntry, guard,
+};
 
 /// The older one is the base of a failback if one site has lost the newer one.
 const KEPT_MIRROR_SNAPSHOT_COUNT: usize = 2;
-
-/// Returns whether no other cluster has later writes of the volume, as far as this one knows.
-pub(super) fn is_original(volume: &VolumeEntry) -> bool {
-    volume.replica.is_none_or(|replica| matches!(replica.role, ReplicaRole::Demoted { .. }))
-}
 
 pub(super) fn format_snapshot_prefix(link_id: u32) -> String {
     format!("mirror-{link_id:08x}-")
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    CreateSnapshot,
+    /// `keeps_head` is set for a snapshot that is older than the replica's head.
+    CopySnapshot {
+        layer_id: LayerId,
+        keeps_head: bool,
+    },
+}
+
 /// A volume of the source and its replica.
 pub(super) struct Pair<'a> {
-    source: &'a VolumeEntry,
-    target: Option<&'a VolumeEntry>,
+    pub source: &'a VolumeEntry,
+    pub target: Option<&'a VolumeEntry>,
     /// Of the source and of the target.
-    cluster_ids: [ClusterId; 2],
+    pub cluster_ids: [ClusterId; 2],
+    pub link_id: u32,
     prefix: String,
     /// The replica's copy of each of the source's snapshots that has one, by the source's layer.
     copies: BTreeMap<LayerId, &'a Snapshot>,
+    /// The layers of `copies` in the replica.
+    copy_layer_ids: BTreeSet<LayerId>,
+    /// The source's layer of each of the replica's other snapshots that has an original, by the replica's layer.
+    /// A loss has changed those.
+    damaged_copies: BTreeMap<LayerId, LayerId>,
 }
 
 impl<'a> Pair<'a> {
@@ -36,110 +47,176 @@ impl<'a> Pair<'a> {
         cluster_ids: [ClusterId; 2],
         link_id: u32,
     ) -> Self {
-        let copies_by_id = BTreeMap::from_iter(target.into_iter().flat_map(|target| {
-            target
-                .iter_live_snapshots()
-                .map(|it| (target.compute_snapshot_identity(cluster_ids[1], it).snapshot_id, it))
-        }));
-        let copies = source.iter_live_snapshots().filter_map(|snapshot| {
-            let snapshot_id =
-                source.compute_snapshot_identity(cluster_ids[0], snapshot).snapshot_id;
-            Some((snapshot.layer_id, *copies_by_id.get(&snapshot_id)?))
-        });
+        let mut candidates_by_id = BTreeMap::<_, Vec<_>>::new();
+        for (target, snapshot) in
+            target.iter().flat_map(|&it| it.iter_live_snapshots().map(move |s| (it, s)))
+        {
+            let identity = target.compute_snapshot_identity(cluster_ids[1], snapshot);
+            candidates_by_id.entry(identity.snapshot_id).or_default().push((identity, snapshot));
+        }
+        let (mut copies, mut damaged_copies) = (BTreeMap::new(), BTreeMap::new());
+        for snapshot in source.iter_live_snapshots() {
+            let original = source.compute_snapshot_identity(cluster_ids[0], snapshot);
+            let Some(candidates) = candidates_by_id.get(&original.snapshot_id) else { continue };
+            let copy = (candidates.iter())
+                .filter(|(identity, copy)| !is_replaceable(original, *identity, copy))
+                .max_by_key(|(identity, _)| (*identity == original, identity.is_intact()));
+            copies.extend(copy.map(|&(_, copy)| (snapshot.layer_id, copy)));
+            damaged_copies
+                .extend(candidates.iter().map(|(_, it)| (it.layer_id, snapshot.layer_id)));
+        }
+        let copy_layer_ids = BTreeSet::from_iter(copies.values().map(|copy| copy.layer_id));
+        damaged_copies.retain(|layer_id, _| !copy_layer_ids.contains(layer_id));
+        let prefix = format_snapshot_prefix(link_id);
         Self {
             source,
             target,
             cluster_ids,
-            prefix: format_snapshot_prefix(link_id),
-            copies: copies.collect(),
+            link_id,
+            prefix,
+            copies,
+            copy_layer_ids,
+            damaged_copies,
         }
+    }
+
+    /// Returns the pair of the mirror in the other direction.
+    pub fn reverse_sites(&self, target: &'a VolumeEntry) -> Self {
+        let [source_id, target_id] = self.cluster_ids;
+        Self::new(target, Some(self.source), [target_id, source_id], self.link_id)
+    }
+
+    /// Iterates over the source's layers that have a copy, in ascending order.
+    pub fn iter_copies(&self) -> impl Iterator<Item = (LayerId, &'a Snapshot)> {
+        self.copies.iter().map(|(&layer_id, &copy)| (layer_id, copy))
+    }
+
+    /// Iterates over the source's snapshots whose copy has the same content, each with that copy.
+    fn iter_equal_copies(&self) -> impl Iterator<Item = (&'a Snapshot, &'a Snapshot)> {
+        self.source.iter_live_snapshots().filter_map(|snapshot| {
+            let copy = *self.copies.get(&snapshot.layer_id)?;
+            let identity = self.target?.compute_snapshot_identity(self.cluster_ids[1], copy);
+            (self.source.compute_snapshot_identity(self.cluster_ids[0], snapshot) == identity)
+                .then_some((snapshot, copy))
+        })
+    }
+
+    fn iter_target_snapshots(&self) -> impl Iterator<Item = &'a Snapshot> + use<'a> {
+        self.target.into_iter().flat_map(VolumeEntry::iter_live_snapshots)
     }
 
     pub fn has_copy(&self, layer_id: LayerId) -> bool {
         self.copies.contains_key(&layer_id)
     }
 
-    fn is_copy(&self, snapshot: &Snapshot) -> bool {
-        self.copies.values().any(|copy| copy.layer_id == snapshot.layer_id)
+    /// Returns whether a loss has changed a copy of the source's snapshot at `layer_id`.
+    pub fn has_damaged_copy(&self, layer_id: LayerId) -> bool {
+        self.damaged_copies.values().any(|&id| id == layer_id)
+    }
+
+    /// Returns whether the source has the replica's `snapshot`, with any content.
+    fn has_original(&self, Snapshot { layer_id, .. }: &Snapshot) -> bool {
+        self.copy_layer_ids.contains(layer_id) || self.damaged_copies.contains_key(layer_id)
     }
 
     fn is_own(&self, snapshot: &Snapshot) -> bool {
         snapshot.creator == SnapshotCreator::Mirror && snapshot.name.starts_with(&self.prefix)
     }
 
-    /// Returns whether the replica's head can be newer than the source's, as after a forced promotion or
-    /// a restore of the source. The receive also checks the writes after the head's snapshot.
-    pub fn has_diverged(&self) -> bool {
-        let Some(target) = self.target else { return false };
-        match target.replica.map(|replica| replica.role) {
-            Some(ReplicaRole::Resyncing) => false,
-            // All snapshots of the head since the demotion have its final content.
-            Some(ReplicaRole::Demoted { head_layer_id })
-                if self.copies.values().any(|copy| {
-                    copy.layer_id >= head_layer_id
-                        && target.is_in_chain(copy.layer_id, target.head_layer_id)
-                }) =>
-            {
-                false
+    /// Returns whether a cycle between these two clusters has ever copied the whole volume.
+    pub fn has_mirrored_head(&self) -> bool {
+        self.iter_target_snapshots().any(|snapshot| self.is_own(snapshot))
+    }
+
+    /// Returns whether a cycle of any link has done so.
+    pub fn is_target_followed(&self) -> bool {
+        self.iter_target_snapshots().any(|snapshot| snapshot.creator == SnapshotCreator::Mirror)
+    }
+
+    /// Returns whether the source lacks the latest mirror snapshot that the replica has received.
+    pub fn has_unknown_mirror_snapshot(&self) -> bool {
+        (self.iter_target_snapshots().filter(|it| self.is_own(it)).last())
+            .is_some_and(|snapshot| snapshot.origin.is_some() && !self.has_original(snapshot))
+    }
+
+    /// Returns whether a mirror into a third cluster has taken a snapshot of the source.
+    pub fn has_other_link(&self) -> bool {
+        (self.source.iter_live_snapshots()).any(|it| {
+            it.creator == SnapshotCreator::Mirror && it.origin.is_none() && !self.is_own(it)
+        })
+    }
+
+    /// Returns the first snapshot below the replica's head whose content the source has.
+    pub fn find_common_head_base(&self) -> Option<LayerId> {
+        let target = self.target?;
+        let layer_ids = self.iter_equal_copies().map(|(_, copy)| copy.layer_id);
+        layer_ids.filter(|&layer_id| target.is_in_chain(layer_id, target.head_layer_id)).max()
+    }
+
+    /// Returns `None` once the replica has the source's content as of `first_layer_id` or later, and its
+    /// snapshots until then. It needs an earlier mirror snapshot only if that is one of `required_layer_ids`.
+    ///
+    /// Overlapping cycles thus share their snapshots, and a demoted volume needs only one.
+    pub fn plan_step(
+        &self,
+        first_layer_id: LayerId,
+        required_layer_ids: &BTreeSet<LayerId>,
+    ) -> Option<Step> {
+        let recent = (self.source.iter_live_snapshots())
+            .filter(|snapshot| snapshot.layer_id >= first_layer_id && self.is_own(snapshot));
+        let recent_ids = Vec::from_iter(recent.map(|snapshot| snapshot.layer_id));
+        let current_id = (recent_ids.iter().copied().find(|&id| self.is_copy_below_head(id)))
+            .filter(|_| !self.source.is_demoted() || self.has_final_head(first_layer_id));
+        let Some(last_id) = current_id.or(recent_ids.into_iter().find(|&id| !self.has_copy(id)))
+        else {
+            return Some(Step::CreateSnapshot);
+        };
+        let includes_all = current_id.is_some() && self.source.is_demoted();
+        let is_missing = |&&Snapshot { layer_id, creator, .. }: &&Snapshot| {
+            (layer_id < last_id || includes_all)
+                && (creator != SnapshotCreator::Mirror || required_layer_ids.contains(&layer_id))
+                && !self.has_copy(layer_id)
+        };
+        match self.source.iter_live_snapshots().find(is_missing) {
+            Some(&Snapshot { layer_id, .. }) => {
+                Some(Step::CopySnapshot { layer_id, keeps_head: self.has_later_copy(layer_id) })
             }
-            Some(ReplicaRole::Demoted { .. }) | None => {
-                find_snapshot_below_head(target).is_none_or(|snapshot| !self.is_copy(snapshot))
-            }
-            Some(_) => (target.iter_live_snapshots().filter(|it| self.is_own(it)).last())
-                .is_some_and(|snapshot| snapshot.origin.is_some() && !self.is_copy(snapshot)),
+            None if current_id.is_some() => None,
+            None => Some(Step::CopySnapshot { layer_id: last_id, keeps_head: false }),
         }
     }
 
-    /// Returns whether the replica has the final content of a demoted source. A further snapshot could
-    /// stay uncopied at the promotion, and would then look like a divergence.
-    pub fn is_synchronized(&self) -> bool {
-        let get_role = |volume: &VolumeEntry| volume.replica.map(|replica| replica.role);
-        let Some(ReplicaRole::Demoted { head_layer_id }) = get_role(self.source) else {
-            return false;
-        };
-        self.target.and_then(get_role) == Some(ReplicaRole::Synchronized)
-            && self.source.iter_live_snapshots().last().is_some_and(|snapshot| {
-                snapshot.layer_id >= head_layer_id && self.has_copy(snapshot.layer_id)
-            })
+    /// Returns whether the replica's head stems from the source's snapshot at `layer_id`, without a loss since.
+    fn is_copy_below_head(&self, layer_id: LayerId) -> bool {
+        self.target.zip(self.copies.get(&layer_id)).is_some_and(|(target, copy)| {
+            target.is_in_chain(copy.layer_id, target.head_layer_id)
+                && (copy.layer_id >= target.loss_layer_id || !guard!("M6.damaged-copy-is-missing"))
+        })
     }
 
-    /// Lists the snapshots that the replica lacks, the oldest first, up to the one at `last_layer_id`. It
-    /// needs an earlier mirror snapshot only if that is one of `parent_layer_ids`.
-    pub fn list_missing_layers(
-        &self,
-        last_layer_id: LayerId,
-        parent_layer_ids: &BTreeSet<LayerId>,
-    ) -> Vec<LayerId> {
-        let is_missing = |&&Snapshot { layer_id, creator, .. }: &&Snapshot| {
-            layer_id < last_layer_id
-                && (creator != SnapshotCreator::Mirror || parent_layer_ids.contains(&layer_id))
-                && !self.has_copy(layer_id)
-        };
-        let layer_ids = self.source.iter_live_snapshots().filter(is_missing).map(|it| it.layer_id);
-        layer_ids.chain([last_layer_id]).collect()
+    /// Returns whether the replica's head equals one of the source's snapshots since `demotion_layer_id`.
+    fn has_final_head(&self, demotion_layer_id: LayerId) -> bool {
+        self.copies.range(demotion_layer_id..).any(|(&layer_id, copy)| {
+            self.is_copy_below_head(layer_id)
+                && self.target.is_some_and(|target| target.is_replica_of_snapshot(copy.layer_id))
+        })
     }
 
     /// Returns the layers, in the source and in the replica, of the common snapshot that is likely to differ
     /// least from `snapshot`.
     pub fn select_base(&self, snapshot: &Snapshot) -> Option<(LayerId, LayerId)> {
-        let (source, target, cluster_ids) = (self.source, self.target?, self.cluster_ids);
-        let candidates = source.iter_live_snapshots().filter_map(|base| {
-            let copy = self.copies.get(&base.layer_id)?;
-            let is_intact = source.compute_snapshot_identity(cluster_ids[0], base).content_id
-                == target.compute_snapshot_identity(cluster_ids[1], copy).content_id;
-            (is_intact && base.size_bytes <= snapshot.size_bytes)
-                .then_some((base.layer_id, copy.layer_id))
-        });
+        let candidates = (self.iter_equal_copies())
+            .filter(|(base, _)| base.size_bytes <= snapshot.size_bytes)
+            .map(|(base, copy)| (base.layer_id, copy.layer_id));
         candidates.min_by_key(|&(layer_id, _)| {
             let distance = layer_id.get().abs_diff(snapshot.layer_id.get());
-            (!source.is_in_chain(layer_id, snapshot.layer_id), distance)
+            (!self.source.is_in_chain(layer_id, snapshot.layer_id), distance)
         })
     }
 
     /// Lists the replica's snapshots whose names the source has for other snapshots.
     pub fn list_name_conflicts(&self) -> Vec<&'a Snapshot> {
-        let Some(target) = self.target.filter(|it| it.replica.is_some()) else { return Vec::new() };
-        let by_name = BTreeMap::from_iter(target.iter_live_snapshots().map(|it| (&it.name, it)));
+        let by_name = BTreeMap::from_iter(self.iter_target_snapshots().map(|it| (&it.name, it)));
         let conflicts = self.source.iter_live_snapshots().filter_map(|snapshot| {
             let other = *by_name.get(&snapshot.name)?;
             (self.copies.get(&snapshot.layer_id) != Some(&other)).then_some(other)
@@ -152,33 +229,54 @@ impl<'a> Pair<'a> {
         self.copies.range(layer_id..).next().is_some()
     }
 
-    /// Lists the source's mirror snapshots that are not needed: those of failed cycles, and the old ones.
-    pub fn list_expired_source_layers(&self) -> Vec<LayerId> {
-        let kept_ids = self.list_kept_layers();
-        let snapshots = self.source.iter_live_snapshots().filter(|it| self.is_own(it));
-        snapshots.map(|it| it.layer_id).filter(|layer_id| !kept_ids.contains(layer_id)).collect()
+    /// Lists the replica's snapshots that count as copies of deleted ones, because the source lacks them.
+    pub fn list_layers_without_original(&self) -> Vec<LayerId> {
+        let snapshots = self.iter_target_snapshots();
+        let snapshots = snapshots
+            .filter(|it| it.creator != SnapshotCreator::Mirror && self.is_copy_of_deleted(it));
+        snapshots.map(|snapshot| snapshot.layer_id).collect()
     }
 
-    /// Lists the replica's old mirror snapshots, and its copies of deleted snapshots. The copies of the
-    /// source's `parent_layer_ids` stay, because their clones can be copied later. So do the open ones.
-    pub fn list_expired_target_layers(&self, parent_layer_ids: &BTreeSet<LayerId>) -> Vec<LayerId> {
+    /// Lists the replica's copies of deleted snapshots, and the damaged ones that the source can replace.
+    pub fn list_expired_copies(&self) -> Vec<LayerId> {
+        let mut layer_ids = self.list_layers_without_original();
+        layer_ids.extend(self.damaged_copies.keys());
+        self.remove_open_layers(layer_ids)
+    }
+
+    /// Lists the source's mirror snapshots below `first_layer_id` that are not needed: those of failed cycles,
+    /// and the old ones.
+    pub fn list_old_source_layers(&self, first_layer_id: LayerId) -> Vec<LayerId> {
+        let kept_ids = self.list_kept_layers();
+        let snapshots = self.source.iter_live_snapshots().filter(|it| self.is_own(it));
+        let layer_ids = snapshots.map(|snapshot| snapshot.layer_id);
+        layer_ids.filter(|id| *id < first_layer_id && !kept_ids.contains(id)).collect()
+    }
+
+    /// Lists the replica's old mirror snapshots. The copies of the source's `parent_layer_ids` stay, because
+    /// their clones can be copied later.
+    pub fn list_old_target_layers(&self, parent_layer_ids: &BTreeSet<LayerId>) -> Vec<LayerId> {
         let source_ids =
             self.list_kept_layers().into_iter().chain(parent_layer_ids.iter().copied());
         let kept_ids =
             Vec::from_iter(source_ids.filter_map(|id| Some(self.copies.get(&id)?.layer_id)));
-        let is_expired = |snapshot: &&Snapshot| match self.is_own(snapshot) {
+        let is_old = |snapshot: &&Snapshot| match self.is_own(snapshot) {
             true => !kept_ids.contains(&snapshot.layer_id),
             false => self.is_copy_of_deleted(snapshot),
         };
-        let snapshots = self.target.into_iter().flat_map(|target| {
-            target.iter_live_snapshots().filter(|it| !target.is_snapshot_open(it.layer_id))
-        });
-        snapshots.filter(is_expired).map(|snapshot| snapshot.layer_id).collect()
+        self.remove_open_layers(
+            self.iter_target_snapshots().filter(is_old).map(|it| it.layer_id).collect(),
+        )
+    }
+
+    fn remove_open_layers(&self, mut layer_ids: Vec<LayerId>) -> Vec<LayerId> {
+        layer_ids.retain(|&id| self.target.is_some_and(|target| !target.is_snapshot_open(id)));
+        layer_ids
     }
 
     /// Returns whether a mirror has copied the replica's `snapshot` from one that no longer exists.
     fn is_copy_of_deleted(&self, snapshot: &Snapshot) -> bool {
-        snapshot.origin.is_some_and(|origin| origin.is_mirrored) && !self.is_copy(snapshot)
+        snapshot.origin.is_some_and(|origin| origin.is_mirrored) && !self.has_original(snapshot)
     }
 
     fn list_kept_layers(&self) -> Vec<LayerId> {
@@ -189,4 +287,11 @@ impl<'a> Pair<'a> {
         let mut layer_ids = Vec::from_iter(common.map(|snapshot| snapshot.layer_id));
         layer_ids.split_off(layer_ids.len().saturating_sub(KEPT_MIRROR_SNAPSHOT_COUNT))
     }
+}
+
+/// Returns whether a loss has changed `copy`, and the `original` is intact or as it was when copied.
+fn is_replaceable(original: SnapshotIdentity, identity: SnapshotIdentity, copy: &Snapshot) -> bool {
+    identity != original
+        && (original.is_intact() || copy.origin.is_some_and(|origin| origin.identity == original))
+        && guard!("M6.damaged-copy-is-missing")
 }

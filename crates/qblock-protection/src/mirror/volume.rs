@@ -1,273 +1,270 @@
-//! One volume's part of a cycle.
+//! One volume's part of a cycle: it adopts, expires, copies, and hands over (M2, M4).
 
-use std::sync::Arc;
+use std::pin::pin;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use futures::TryStreamExt;
 use qblock_client::DifferenceBase;
 use qblock_client::admin::AdminError;
-use qblock_protocol::message::control::{ControlError, ProtectionCommand, VolumeCommand};
-use qblock_protocol::{
-    LayerId, Parent, Replica, ReplicaRole, SnapshotCreator, VolumeEntry, VolumeId,
+use qblock_protocol::message::control::{
+    ControlError, MirrorCondition, ProtectionCommand, VolumeCommand,
 };
+use qblock_protocol::{LayerId, Replica, ReplicaRole, VolumeId, compute_device_bytes, guard};
 
-use super::plan::{Pair, format_snapshot_prefix, is_original};
-use super::{Cycle, Task};
-use crate::site::{Site, is_present};
-use crate::source::SnapshotSource;
-use crate::target::{Destination, MirrorStep, SnapshotTarget, create_divergence_error};
+use super::Cycle;
+use super::decision::{Conflict, Decision, find_demotion_layer};
+use super::entries::{Entries, OutdatedEntries};
+use super::plan::{Step, format_snapshot_prefix};
+use super::tasks::Task;
+use crate::source::list_differences;
+
+/// A further one is needed only if another command deletes it, or changes the replica's head.
+const MAX_SNAPSHOTS_PER_ATTEMPT: usize = 3;
 
 impl Cycle<'_> {
-    /// Returns whether the target has received a new mirror snapshot.
+    /// Returns whether the replica now has a current mirror snapshot.
     pub(super) async fn run_task(&self, volume_id: VolumeId, task: &Task) -> Result<bool> {
-        let Ok(source) = self.source.get_volume(volume_id) else { return Ok(false) };
-        let result = match task.is_in_pool {
-            true => self.copy_volume(&source, task).await,
-            false => self.copy_parent(&source, task).await.map(|()| false),
+        let Ok(cached) = self.get_cached_entries(volume_id) else { return Ok(false) };
+        let is_idle =
+            !task.is_in_pool || cached.decide_direction(task.is_parent()) == Decision::Skip;
+        if is_idle && !task.is_parent() {
+            return Ok(false);
+        }
+        let mut start = None;
+        let run_attempt = async |entries: &mut Entries<'_>| {
+            let is_copied = task.is_in_pool && entries.mirror_volume(task, &mut start).await?;
+            if !is_copied {
+                entries.copy_parent(task).await?;
+            }
+            Ok(is_copied)
         };
-        if result.is_err() && self.is_deleted(volume_id, None).await {
-            return Ok(false);
+        let result = self.run_with_restarts(volume_id, run_attempt).await;
+        if result.is_err() {
+            self.failed_volume_ids.borrow_mut().insert(volume_id);
         }
-        result.with_context(|| format!("cannot mirror volume {:?}", source.name))
+        let is_copied =
+            result.with_context(|| format!("cannot mirror volume {:?}", cached.source.name))?;
+        Ok(is_copied == Some(true))
     }
+}
 
-    async fn copy_volume(&self, source: &VolumeEntry, task: &Task) -> Result<bool> {
-        let (volume_id, target) = (source.volume_id, self.find_replica(source));
-        if target.as_ref().is_some_and(|target| target.replica.is_none()) {
-            // After a planned switch, the mirror of the other direction takes over.
-            ensure!(
-                source.replica.is_some(),
-                "it is writable at both sites; stop its guest at the site whose writes can go, and run \
-                 `qblock mirror resync` there"
-            );
-            return Ok(false);
+impl Entries<'_> {
+    /// `start` keeps the source's head layer between attempts, so that a restart needs no further snapshot.
+    async fn mirror_volume(
+        &mut self,
+        task: &Task,
+        start: &mut Option<(MirrorCondition, LayerId)>,
+    ) -> Result<bool> {
+        let source = &self.source;
+        if source.term.is_none() && source.is_original() && !source.may_have_handed_over() {
+            self.run_at_source(ProtectionCommand::EnsureTerm).await?;
+            *self = self.cycle.read_entries(self.source.volume_id).await?;
         }
-        let pair = self.create_pair(source, target.as_deref());
-        if pair.has_diverged() {
-            return Err(create_divergence_error(&source.name));
-        }
-        if pair.is_synchronized() {
-            return Ok(false);
-        }
-        // This bounds the space that a stalled mirror retains at the source.
-        delete_snapshots(&self.source, volume_id, pair.list_expired_source_layers()).await?;
-        let name = format!("{}{:08x}", format_snapshot_prefix(self.link_id), rand::random::<u32>());
-        let command = ProtectionCommand::CreateMirrorSnapshot { snapshot_name: name.clone() };
-        self.source.admin.run_protection_command(volume_id, command).await?;
-        self.free_snapshot_names(volume_id).await?;
-
-        let (source, target) = self.get_entries(volume_id)?;
-        let last_layer_id =
-            source.find_snapshot(&name).context("its snapshot was deleted")?.layer_id;
-        let pair = self.create_pair(&source, target.as_deref());
-        for layer_id in pair.list_missing_layers(last_layer_id, &task.parent_layer_ids) {
-            let result = self.copy_snapshot(volume_id, layer_id).await;
-            if result.is_err()
-                && (layer_id == last_layer_id || !self.is_deleted(volume_id, Some(layer_id)).await)
-            {
-                return result.map(|()| false);
+        match self.decide_direction(task.is_parent()) {
+            Decision::Skip => return Ok(false),
+            Decision::Fail(conflict) => bail!(conflict),
+            Decision::Follow { requires_common_head } => {
+                self.adopt_term(requires_common_head).await?
             }
         }
-        self.copy_settings(volume_id).await?;
-        self.delete_expired_snapshots(volume_id, task).await?;
+        let condition = MirrorCondition::from_source(&self.source);
+        start.take_if(|(previous, _)| *previous != condition);
+        let (_, head_layer_id) = *start.get_or_insert((condition, self.source.head_layer_id));
+        let first_layer_id = find_demotion_layer(&self.source).unwrap_or(head_layer_id);
+
+        let expired_ids = self.create_pair().list_expired_copies();
+        if !expired_ids.is_empty() && guard!("M4.expiry-precedes-copy") {
+            self.delete_target_snapshots(expired_ids).await?;
+            self.reload_entries().await?;
+        }
+        self.copy_missing_snapshots(first_layer_id, task).await?;
+        self.copy_settings().await?;
+        self.delete_target_snapshots(
+            self.create_pair().list_old_target_layers(&task.parent_layer_ids),
+        )
+        .await?;
+        self.delete_old_source_snapshots(first_layer_id).await?;
+        self.hand_over().await?;
         Ok(true)
     }
 
-    /// Copies only the snapshots that the pool's clones need, of a volume that this mirror does not follow.
-    async fn copy_parent(&self, source: &VolumeEntry, task: &Task) -> Result<()> {
-        if is_original(source) {
-            self.free_snapshot_names(source.volume_id).await?;
+    /// Makes an existing replica follow the source's term.
+    async fn adopt_term(&mut self, requires_common_head: bool) -> Result<()> {
+        let (term, link_id) = (self.source.term, self.cycle.link_id);
+        let following = Some(Replica { role: ReplicaRole::Following, link_id });
+        let Some(target) = self.target.clone() else { return Ok(()) };
+        if (target.replica, target.term) == (following, term) {
+            return Ok(());
+        }
+        ensure!(!requires_common_head || self.has_common_head().await?, Conflict::Diverged);
+        // The source can lack a snapshot because it has never had it, or has lost it.
+        let is_other_history =
+            requires_common_head || target.get_role() == Some(ReplicaRole::Resyncing);
+        let retained_layer_ids = match is_other_history && guard!("M4.other-branch-keeps-snapshots")
+        {
+            true => self.create_pair().list_layers_without_original(),
+            false => Vec::new(),
+        };
+        // A rebuild of the source's controllers must not forget a term that the replica has.
+        self.run_at_source(ProtectionCommand::EnsureTerm).await?;
+        self.run_at_target(ProtectionCommand::AdoptTerm { term, link_id, retained_layer_ids })
+            .await?;
+        let mut adopted = (*target).clone();
+        (adopted.replica, adopted.term, adopted.successor) = (following, term, None);
+        self.target = Some(adopted.into());
+        self.reload_entries().await
+    }
+
+    /// Returns whether the replica's head equals a snapshot that the source has with the same content.
+    async fn has_common_head(&self) -> Result<bool> {
+        let target = self.get_target()?;
+        let Some(layer_id) = self.create_pair().find_common_head_base() else { return Ok(false) };
+        if target.is_replica_of_snapshot(layer_id) {
+            return Ok(true);
+        }
+        let (base, size_bytes) =
+            (DifferenceBase::Snapshot(layer_id), compute_device_bytes(target.size_bytes));
+        let differences =
+            list_differences(&self.cycle.target, target.volume_id, None, base, size_bytes);
+        Ok(pin!(differences).try_next().await?.is_none())
+    }
+
+    async fn copy_missing_snapshots(&mut self, first_layer_id: LayerId, task: &Task) -> Result<()> {
+        let mut snapshot_count = 0;
+        loop {
+            self.free_snapshot_names().await?;
+            match self.create_pair().plan_step(first_layer_id, &task.required_layer_ids) {
+                None => return Ok(()),
+                Some(Step::CreateSnapshot) => {
+                    snapshot_count += 1;
+                    ensure!(snapshot_count <= MAX_SNAPSHOTS_PER_ATTEMPT, OutdatedEntries);
+                    // This bounds the space that a stalled mirror retains at the source.
+                    self.delete_old_source_snapshots(first_layer_id).await?;
+                    let suffix = self.cycle.source.admin.cluster().generate_random() as u32;
+                    let snapshot_name =
+                        format!("{}{suffix:08x}", format_snapshot_prefix(self.cycle.link_id));
+                    self.run_at_source(ProtectionCommand::CreateMirrorSnapshot { snapshot_name })
+                        .await?;
+                }
+                Some(Step::CopySnapshot { layer_id, keeps_head }) => {
+                    self.copy_snapshot(layer_id, keeps_head).await?;
+                }
+            }
+            self.reload_entries().await?;
+        }
+    }
+
+    /// The replica must have the final content and every snapshot of `self.source`, if that is demoted.
+    async fn hand_over(&self) -> Result<()> {
+        let (source, pair) = (&self.source, self.create_pair());
+        if pair.is_handed_to_third_site() {
+            let message =
+                format!("volume {:?} is copied, but {}", source.name, Conflict::HandedOver);
+            self.cycle.warnings.borrow_mut().push(message);
+            return Ok(());
+        }
+        // With several second sites, the operator selects the successor.
+        let is_selected = self.cycle.mirror.is_single_cycle
+            || source.successor.is_some()
+            || !pair.has_other_link();
+        let successor = self.collect_facts(false).successor;
+        let Some(successor) = successor.filter(|_| source.is_demoted() && is_selected) else {
+            return Ok(());
+        };
+        // This also repeats a recorded handover, which the source's nodes may not have stored.
+        if guard!("M2.handover-precedes-synchronization") {
+            let (cluster_id, end_layer_id) = (self.cycle.source.cluster_id, source.head_layer_id);
+            self.run_at_source(ProtectionCommand::HandOver { successor, cluster_id, end_layer_id })
+                .await?;
+        }
+        self.run_at_target(ProtectionCommand::MarkSynchronized).await
+    }
+
+    /// Copies the snapshots that new clones need or that a loss has changed, of a volume that this cycle does not
+    /// follow (M6).
+    async fn copy_parent(&mut self, task: &Task) -> Result<()> {
+        if !task.is_parent() || !self.may_receive_parent() {
+            return Ok(());
         }
         for &layer_id in &task.parent_layer_ids {
-            let (source, target) = self.get_entries(source.volume_id)?;
-            let pair = self.create_pair(&source, target.as_deref());
-            if pair.has_copy(layer_id) {
+            let pair = self.create_pair();
+            let is_needed =
+                task.required_layer_ids.contains(&layer_id) || pair.has_damaged_copy(layer_id);
+            if !is_needed
+                || pair.has_copy(layer_id)
+                || self.source.find_layer_snapshot(layer_id).is_none()
+            {
                 continue;
             }
-            if target.as_ref().is_some_and(|it| it.replica.is_some()) && pair.has_diverged() {
-                return Err(create_divergence_error(&source.name));
-            }
-            self.copy_snapshot(source.volume_id, layer_id).await?;
+            // Only the mirror that follows a volume may change a head that it has copied.
+            let keeps_head = pair.has_later_copy(layer_id) || pair.is_target_followed();
+            self.free_snapshot_names().await?;
+            self.copy_snapshot(layer_id, keeps_head).await?;
+            self.reload_entries().await?;
+        }
+        if self.source.has_latest_content() && self.source.is_original() {
+            self.free_snapshot_names().await?;
+            self.copy_protection().await?;
         }
         Ok(())
     }
 
-    async fn copy_snapshot(&self, volume_id: VolumeId, layer_id: LayerId) -> Result<()> {
-        if let Some(pool_name) = &self.source.get_volume(volume_id)?.pool {
-            self.create_pool(pool_name).await?;
+    /// Otherwise its clones are copied whole.
+    pub fn may_receive_parent(&self) -> bool {
+        use ReplicaRole::{Following, Orphaned, Synchronized};
+        match &self.target {
+            Some(target) => matches!(target.get_role(), Some(Following | Orphaned | Synchronized)),
+            None => self.create_pair().may_create_replica(self.collect_facts(true)),
         }
-        let (source, target) = self.get_entries(volume_id)?;
-        let snapshot = source.find_layer_snapshot(layer_id).context("the snapshot was deleted")?;
-        let pair = self.create_pair(&source, target.as_deref());
-        let (base, destination) = match target.clone() {
-            Some(volume) => {
-                let (base_layer_id, copy_layer_id) = pair.select_base(snapshot).unzip();
-                let base = base_layer_id.map_or(DifferenceBase::Zeros, DifferenceBase::Snapshot);
-                (base, Destination::Existing { volume, base_layer_id: copy_layer_id })
-            }
-            None => {
-                let parent = self.find_parent_copy(&source)?;
-                let base = parent.map_or(DifferenceBase::Zeros, |_| DifferenceBase::Parent);
-                let (name, pool) = (source.name.clone(), source.pool.clone());
-                (base, Destination::New { name, pool, parent })
-            }
-        };
-        let is_final = snapshot.creator == SnapshotCreator::Mirror
-            && matches!(
-                source.replica.map(|replica| replica.role),
-                Some(ReplicaRole::Demoted { head_layer_id }) if head_layer_id <= layer_id
-            );
-        let role = if is_final { ReplicaRole::Synchronized } else { ReplicaRole::Following };
-        let step = MirrorStep {
-            replica: Replica { role, link_id: self.link_id },
-            lineage_id: source.compute_lineage_id(self.source.cluster_id),
-            creator: snapshot.creator,
-            keeps_head: pair.has_later_copy(layer_id),
-        };
-        self.source.admin.record_export(&format!("{}@{}", source.name, snapshot.name)).await?;
-        let reader = SnapshotSource::open(&self.source, source.clone(), snapshot, base).await?;
-        let result = self.copy_changes(&reader, destination, step).await;
-        reader.close().await;
-        self.copied_bytes.set(self.copied_bytes.get() + result?);
-        Ok(())
     }
 
-    /// Returns the size of the copied data. A snapshot without changes needs no receive, which would fail the
-    /// readers of the replica's head.
-    async fn copy_changes(
-        &self,
-        reader: &SnapshotSource<'_>,
-        destination: Destination,
-        step: MirrorStep,
-    ) -> Result<u64> {
-        let writer =
-            SnapshotTarget { site: &self.target, header: &reader.header, mirror: Some(step) };
-        if let Destination::Existing { volume, base_layer_id: Some(base_layer_id) } = &destination
-            && !step.keeps_head
-            && volume.is_replica_of_snapshot(*base_layer_id)
-            && reader.header.size_bytes <= volume.size_bytes
-            && !reader.has_changes().await?
-        {
-            let command = ProtectionCommand::AddUnchangedSnapshot {
-                base_layer_id: *base_layer_id,
-                snapshot: writer.describe_snapshot(),
-                loss_change_count: volume.loss_change_count,
-                replica: step.replica,
-            };
-            self.target.admin.run_protection_command(volume.volume_id, command).await?;
-            return Ok(0);
-        }
-        let changes = reader.read_changes().and_then(async |change| {
-            self.wait_for_bandwidth(change.parts.iter().map(Bytes::len).sum()).await;
-            Ok(change)
-        });
-        writer.receive_changes(destination, changes).await
-    }
-
-    /// Returns `None` if `source` has no parent, or a loss has changed the parent or its copy.
-    fn find_parent_copy(&self, source: &VolumeEntry) -> Result<Option<Parent>> {
-        let Some((parent, snapshot)) = self.source.find_parent(source.parent) else {
-            return Ok(None);
-        };
-        let content_id = self.source.compute_identity(&parent, &snapshot).content_id;
-        let replica = self.find_replica(&parent);
-        let copy = replica.as_ref().and_then(|replica| {
-            let layer_id = self.target.find_snapshot_content(replica, content_id)?.layer_id;
-            Some(Parent { volume_id: replica.volume_id, layer_id })
-        });
-        if copy.is_none()
-            && !self.create_pair(&parent, replica.as_deref()).has_copy(snapshot.layer_id)
-        {
-            bail!(
-                "its parent {:?} is not copied yet",
-                format!("{}@{}", parent.name, snapshot.name)
-            );
-        }
-        Ok(copy)
-    }
-
-    async fn copy_settings(&self, volume_id: VolumeId) -> Result<()> {
-        let (source, target) = self.get_entries(volume_id)?;
-        let (target, admin) = (target.context("its replica was deleted")?, &self.target.admin);
+    async fn copy_settings(&self) -> Result<()> {
+        let (source, target) = (&self.source, self.get_target()?);
         if (source.limits, &source.pool) != (target.limits, &target.pool) {
             let command = VolumeCommand::Set {
                 max_iops: Some(source.limits.max_iops.unwrap_or(0)),
                 max_bandwidth: Some(source.limits.max_bandwidth.unwrap_or(0)),
-                pool: Some(Some(self.mirror.pool_name.clone())),
+                pool: Some(Some(self.cycle.mirror.pool_name.clone())),
             };
-            admin.change_volume(&target.name, command).await?;
+            self.cycle.bind_target(target).change_volume(&target.name, command).await?;
         }
-        // A protection that was set at this site stays.
-        if source.is_protected && !target.is_protected {
-            let command = ProtectionCommand::SetProtected { is_protected: true };
-            admin.run_protection_command(target.volume_id, command).await?;
-        }
-        Ok(())
+        self.copy_protection().await
     }
 
-    async fn delete_expired_snapshots(&self, volume_id: VolumeId, task: &Task) -> Result<()> {
-        let (source, target) = self.get_entries(volume_id)?;
-        let Some(target) = target.filter(|target| target.replica.is_some()) else { return Ok(()) };
-        let pair = self.create_pair(&source, Some(&target));
-        // Another mirror can have received a snapshot that the cached state of the source lacks.
-        if !pair.has_diverged() {
-            let layer_ids = pair.list_expired_target_layers(&task.parent_layer_ids);
-            delete_snapshots(&self.target, target.volume_id, layer_ids).await?;
-            delete_snapshots(&self.source, volume_id, pair.list_expired_source_layers()).await?;
+    /// A protection that was set at the target stays.
+    async fn copy_protection(&self) -> Result<()> {
+        if self.source.is_protected && self.target.as_ref().is_some_and(|it| !it.is_protected) {
+            self.run_at_target(ProtectionCommand::SetProtected { is_protected: true }).await?;
         }
         Ok(())
     }
 
-    /// Returns the cached entries of the source's `volume_id` and of its replica.
-    pub(super) fn get_entries(
-        &self,
-        volume_id: VolumeId,
-    ) -> Result<(Arc<VolumeEntry>, Option<Arc<VolumeEntry>>)> {
-        let source = self.source.get_volume(volume_id)?;
-        let target = self.find_replica(&source);
-        Ok((source, target))
+    async fn delete_target_snapshots(&self, layer_ids: Vec<LayerId>) -> Result<()> {
+        let target = self.get_target()?;
+        for layer_id in layer_ids {
+            let (admin, command) =
+                (self.cycle.bind_target(target), ProtectionCommand::DeleteSnapshot { layer_id });
+            check_deletion(admin.run_protection_command(target.volume_id, command).await)?;
+        }
+        Ok(())
     }
 
-    pub(super) fn create_pair<'a>(
-        &self,
-        source: &'a VolumeEntry,
-        target: Option<&'a VolumeEntry>,
-    ) -> Pair<'a> {
-        Pair::new(source, target, [self.source.cluster_id, self.target.cluster_id], self.link_id)
-    }
-
-    /// Finds the target's volume that stems from `source`, or from which `source` stems.
-    fn find_replica(&self, source: &VolumeEntry) -> Option<Arc<VolumeEntry>> {
-        let (state, lineage_id) =
-            (self.target.get_state(), source.compute_lineage_id(self.source.cluster_id));
-        let is_related = |volume: &&Arc<VolumeEntry>| {
-            is_present(volume) && volume.compute_lineage_id(self.target.cluster_id) == lineage_id
-        };
-        (state.find_volume(&source.name).filter(is_related))
-            .or_else(|| state.iter_volumes().find(is_related))
-            .cloned()
-    }
-
-    /// Returns whether the source's volume, or its snapshot at `layer_id`, is known to be deleted.
-    async fn is_deleted(&self, volume_id: VolumeId, layer_id: Option<LayerId>) -> bool {
-        self.source.admin.merge_leader_state().await.is_ok()
-            && !self.source.get_volume(volume_id).is_ok_and(|volume| {
-                layer_id.is_none_or(|layer_id| volume.find_layer_snapshot(layer_id).is_some())
-            })
+    async fn delete_old_source_snapshots(&self, first_layer_id: LayerId) -> Result<()> {
+        for layer_id in self.create_pair().list_old_source_layers(first_layer_id) {
+            check_deletion(
+                self.run_at_source(ProtectionCommand::DeleteSnapshot { layer_id }).await,
+            )?;
+        }
+        Ok(())
     }
 }
 
-/// Keeps the snapshots that have clones.
-async fn delete_snapshots(site: &Site, volume_id: VolumeId, layer_ids: Vec<LayerId>) -> Result<()> {
-    for layer_id in layer_ids {
-        let command = ProtectionCommand::DeleteSnapshot { layer_id };
-        match site.admin.run_protection_command(volume_id, command).await {
-            Err(AdminError::Refused(
-                ControlError::HasClones { .. } | ControlError::SnapshotNotFound { .. },
-            )) => {}
-            result => result?,
-        }
+/// A snapshot that has clones stays.
+fn check_deletion(result: Result<(), AdminError>) -> Result<(), AdminError> {
+    match result {
+        Err(AdminError::Refused(
+            ControlError::HasClones { .. } | ControlError::SnapshotNotFound { .. },
+        )) => Ok(()),
+        result => result,
     }
-    Ok(())
 }

@@ -86,6 +86,7 @@ impl ClusterState {
             if guard!("R23.lock-restored-volumes") {
                 volume.permitted_gateways = Some(BTreeSet::new());
             }
+            volume.leave_restored_branch(history_id);
             // Any other client keeps the earlier history, and never reconnects a handle.
             volume.claims.retain(|claim| claim.is_gateway);
             for claim in volume.claims.iter_mut().filter(|claim| claim.is_head()) {

@@ -27,6 +27,7 @@ mod schedule;
 mod settings;
 mod signed;
 mod size;
+mod term;
 mod update;
 mod volume;
 
@@ -64,8 +65,11 @@ pub use self::size::{
     MAX_CATALOG_BYTES, MAX_STATE_BYTES, compute_state_limit_bytes, compute_state_space_bytes,
     estimate_catalog_bytes,
 };
+pub use self::term::{MirrorTerm, Successor};
 pub use self::update::{Revised, StateUpdate};
-pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits, compute_device_bytes};
+pub use self::volume::{
+    Holder, MAX_CLONE_DEPTH, Parent, Snapshot, VolumeEntry, VolumeLimits, compute_device_bytes,
+};
 use crate::{ClusterVersion, GroupId, HistoryId, NodeId, Revision, VolumeId, guard};
 
 /// Number of consecutive groups that share one entry of `ClusterState::chunk_revisions`.

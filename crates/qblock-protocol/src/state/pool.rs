@@ -22,9 +22,12 @@ pub struct Pool {
     /// By name, which is unique among all pools.
     #[serde(default, skip_serializing_if = "is_default")]
     pub schedules: BTreeMap<String, Schedule>,
-    /// Set while the pool is the target of a mirror.
+    /// The report of a mirror before cluster version 5. The next report moves it to `mirrors`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub mirror: Option<MirrorCycle>,
+    /// The mirrors into this pool, by `Replica::link_id` (M7).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub mirrors: BTreeMap<u32, MirrorCycle>,
 }
 
 /// What a mirror has reported last.
@@ -37,6 +40,16 @@ pub struct MirrorCycle {
     pub complete_unix_seconds: Option<u64>,
     /// Why the latest cycle was incomplete.
     pub error: Option<String>,
+    /// Time of the latest report.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reported_unix_seconds: u64,
+}
+
+impl MirrorCycle {
+    /// Returns whether `age_seconds` exceeds the three intervals for which a report is current.
+    pub fn is_overdue(&self, age_seconds: u64) -> bool {
+        age_seconds > 3 * self.interval_seconds
+    }
 }
 
 impl Pool {

@@ -40,11 +40,18 @@ pub struct SnapshotIdentity {
     pub content_id: u64,
 }
 
+impl SnapshotIdentity {
+    /// Returns whether no loss has changed the snapshot, or the one from which it was copied.
+    pub fn is_intact(self) -> bool {
+        self.content_id == self.snapshot_id
+    }
+}
+
 /// Where a received snapshot comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotOrigin {
     pub identity: SnapshotIdentity,
-    /// Whether a mirror has copied it, and deletes it after its original.
+    /// Whether a mirror has copied it or handed it over, and deletes it once the mirror's source lacks it.
     pub is_mirrored: bool,
 }
 
@@ -69,7 +76,7 @@ pub struct Replica {
 pub enum ReplicaRole {
     /// The source may have later writes.
     Following,
-    /// The source was demoted before the latest mirrored snapshot, so a promotion loses no write.
+    /// The source is demoted and has this replica as its successor, so a promotion loses no write.
     Synchronized,
     /// The source no longer has the volume.
     Orphaned,
@@ -91,7 +98,7 @@ impl ReplicaRole {
     }
 }
 
-fn compute_hash(value: &impl Serialize) -> u64 {
+pub(super) fn compute_hash(value: &impl Serialize) -> u64 {
     xxh3_64(&encode_value(value))
 }
 
@@ -128,6 +135,19 @@ impl VolumeEntry {
             identity.content_id = compute_hash(&(own_id, self.loss_change_count));
         }
         identity
+    }
+
+    /// Returns an origin with which `snapshot` keeps its identity, also under another name.
+    pub fn compute_snapshot_origin(
+        &self,
+        cluster_id: ClusterId,
+        snapshot: &Snapshot,
+    ) -> SnapshotOrigin {
+        snapshot.origin.unwrap_or_else(|| {
+            let snapshot_id = self.compute_snapshot_identity(cluster_id, snapshot).snapshot_id;
+            let identity = SnapshotIdentity { snapshot_id, content_id: snapshot_id };
+            SnapshotOrigin { identity, is_mirrored: false }
+        })
     }
 
     /// Iterates over the snapshots that users see, including those with a deletion intent.

@@ -8,7 +8,11 @@ use serde::{Deserialize, Serialize};
 use super::claims::{Attachment, Claim, Transfer};
 use super::deletion::DeletionIntent;
 use super::protection::{Receive, Replica, SnapshotCreator, SnapshotOrigin, Trash};
+use super::term::{MirrorTerm, Successor};
 use crate::{AttachEpoch, Ballot, LayerId, Loss, Revision, VolumeId};
+
+/// A read of an unwritten block costs one quorum read per ancestor.
+pub const MAX_CLONE_DEPTH: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -145,6 +149,12 @@ pub struct VolumeEntry {
     /// Set from the end of a stream's receive until another writer attaches.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_unwritten_since_receive: bool,
+    /// `None` until the first cycle, demotion or promotion under cluster version 5 (M1).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub term: Option<MirrorTerm>,
+    /// Set once a demoted volume is handed over (M2).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub successor: Option<Successor>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

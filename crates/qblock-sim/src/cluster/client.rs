@@ -43,7 +43,12 @@ impl Cluster {
 
     /// Returns an administrator with an empty state, in the scenario's own process.
     pub fn connect_admin(&self) -> Admin {
-        Admin::new(self.create_view(Role::Admin, ADMIN_NAME, "rack-0"))
+        self.connect_admin_as(ADMIN_NAME)
+    }
+
+    /// Like [`Self::connect_admin`]. It appears on the network as `process_name`.
+    pub fn connect_admin_as(&self, process_name: &str) -> Admin {
+        Admin::new(self.create_view(Role::Admin, process_name, "rack-0"))
     }
 
     pub(super) fn create_admin_view(&self) -> (Rc<ClusterView>, Rc<dyn Network>) {

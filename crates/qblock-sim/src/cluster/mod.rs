@@ -12,6 +12,7 @@ mod node;
 mod options;
 mod page_format;
 mod position_files;
+mod sites;
 
 use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
@@ -38,8 +39,6 @@ use crate::check::history::Recorder;
 use crate::check::rows::check_rows;
 use crate::check::slots::check_slots;
 use crate::check::votes::VoteLog;
-use crate::logging::initialize_logging;
-use crate::runtime::run_on_virtual_clock;
 use crate::{Failure, SimulatedNetwork, wait_until};
 
 const ADMIN_NAME: &str = "admin-0";
@@ -84,23 +83,17 @@ impl Cluster {
         options: ClusterOptions,
         scenario: impl AsyncFnOnce(Rc<Self>),
     ) -> Result<Report, Failure> {
-        initialize_logging();
-        run_on_virtual_clock(async {
-            let start_time = Instant::now();
-            let StopOnDrop(cluster) = &StopOnDrop(Self::new(options));
-            cluster.start_processes().await;
-            tokio::select! {
-                biased;
-                () = cluster.check_periodically() => unreachable!("the periodic check never ends"),
-                () = Box::pin(scenario(cluster.clone())) => {}
-            }
-            cluster.copies.borrow_mut().check_cluster(cluster);
-            cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
-            cluster.recorder.borrow_mut().limit_write_levels(&cluster.votes.borrow());
-            cluster.recorder.borrow().check_history();
-            cluster.add_run_counters(start_time.elapsed());
-            Report { digest: cluster.network.get_digest(), counters: cluster.counters.take() }
-        })
+        let result = Self::try_run_sites(options, async |[cluster]| scenario(cluster).await);
+        result.map(|[report]| report)
+    }
+
+    fn finish_run(self: &Rc<Self>, start_time: Instant) -> Report {
+        self.copies.borrow_mut().check_cluster(self);
+        self.list_process_names().iter().for_each(|name| self.kill_process(name));
+        self.recorder.borrow_mut().limit_write_levels(&self.votes.borrow());
+        self.recorder.borrow().check_history();
+        self.add_run_counters(start_time.elapsed());
+        Report { digest: self.network.get_digest(), counters: self.counters.take() }
     }
 
     fn new(options: ClusterOptions) -> Rc<Self> {

@@ -15,6 +15,7 @@ mod leader_link;
 mod loss_model;
 mod loss_schedule;
 mod losses;
+mod mirror;
 mod model;
 mod names;
 mod open_volumes;

@@ -164,7 +164,8 @@ fn scans_only_changed_stripes_for_increment_and_deletion_of_its_base() {
             let [base_id, layer_id] =
                 [base_name, name].map(|it| entry.find_snapshot(it).unwrap().layer_id);
             let (base, range) = (DifferenceBase::Snapshot(base_id), 0..entry.size_bytes);
-            let listing = client.list_differences(entry.volume_id, layer_id, base, range).await;
+            let listing =
+                client.list_differences(entry.volume_id, Some(layer_id), base, range).await;
             snapshot.close().await;
             delete_snapshot(&cluster, base_name).await;
             wait_for_slot_count(&cluster, BLOCK_COUNT).await;

@@ -88,4 +88,5 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     session: FencePredecessor;
     control: AdministerWithOptions, RecordAction, DelegatePush, DelegateFence, DelegateAnnouncementCheck;
     control: DelegateFenceOffer;
+    control: AdministerMirror;
 };

@@ -23,13 +23,17 @@ use crate::process_report::ProcessReporter;
 use crate::service::{listen_for_termination, open_service_directory};
 use crate::units::{format_estimate, format_size, parse_duration, parse_name};
 
+const FORCE_WARNING: &str = " The other site can be writable too, or still accept a promotion. Both \
+    contents then remain, and the mirrors fail until one site runs `qblock mirror resync`.";
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Copy a pool from another cluster into this one, where its volumes are read-only replicas
     Run(RunArguments),
     /// Show how far this cluster's replicas are behind their sources
     Status,
-    /// Make a closed volume a replica, as the first step of a planned switch
+    /// Make a closed volume a replica, as the first step of a planned switch. On a synchronized replica, begin
+    /// the switch back
     Demote {
         #[arg(value_parser = parse_name)]
         name: String,
@@ -91,8 +95,11 @@ impl Command {
             ),
         };
         let admin = options.connect_admin()?;
-        admin.run_protection_command(admin.fetch_volume(&name).await?.volume_id, command).await?;
-        options.output.print_confirmation(format!("Volume {name:?} {confirmation}."))
+        let volume = admin.fetch_volume(&name).await?;
+        let is_forced = command == ProtectionCommand::Promote { is_forced: true };
+        admin.run_protection_command(volume.volume_id, command).await?;
+        let warning = if is_forced && !volume.has_latest_content() { FORCE_WARNING } else { "" };
+        options.output.print_confirmation(format!("Volume {name:?} {confirmation}.{warning}"))
     }
 }
 
@@ -106,7 +113,7 @@ fn parse_interval(text: &str) -> Result<Duration, String> {
 async fn run_mirror(options: &GlobalOptions, arguments: RunArguments) -> Result<()> {
     let RunArguments { source, pool, interval, max_bandwidth, once, .. } = arguments;
     let max_bytes_per_second = max_bandwidth.filter(|&bytes| bytes > 0);
-    let mirror = Mirror { pool_name: pool, interval, max_bytes_per_second };
+    let mirror = Mirror { pool_name: pool, interval, max_bytes_per_second, is_single_cycle: once };
     let (termination, target) = (listen_for_termination()?, options.get_cluster_path()?);
     let open_directory = |path: &Path| open_service_directory(path, Role::Admin);
     // Each cycle reads the directories again, for renewed certificates and replaced controllers.

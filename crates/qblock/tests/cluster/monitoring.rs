@@ -62,7 +62,7 @@ pub fn add_schedule_and_mirror(cluster: &TestCluster) {
     cluster.run("schedule create yearly --pool compositing --every 365days --keep 1");
     cluster.run_with_admin(async |admin| {
         let (interval, result) = (Duration::from_mins(15), Some(Ok(Duration::from_hours(2))));
-        let command = PoolCommand::RecordMirrorCycle { interval, result };
+        let command = PoolCommand::RecordLinkCycle { link_id: 1, interval, result };
         admin
             .run_command(AdminCommand::Pool { name: "compositing".into(), command })
             .await

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, ControlError, PoolCommand, ProtectionCommand as P, ReceivedSnapshot,
-    ReceivedVolume, VolumeCommand as V,
+    AdminCommand, ControlError, MirrorCondition, PoolCommand, ProtectionCommand as P,
+    ReceivedSnapshot, ReceivedVolume, VolumeCommand as V,
 };
 use qblock_protocol::{
-    ClusterId, Holder, LayerId, Replica, ReplicaRole, SnapshotIdentity, SnapshotOrigin,
-    VolumeEntry, VolumeId,
+    ClusterId, HistoryId, Holder, LayerId, Replica, ReplicaRole, SnapshotIdentity, SnapshotOrigin,
+    Successor, VolumeEntry, VolumeId,
 };
 
 use crate::machine::test_catalog::Catalog;
@@ -60,14 +60,16 @@ impl Catalog {
             owner: create_owner(1),
             replica: replica.map(|replica| (replica, 1)),
         });
-        catalog.run_command(command, Some("show"), options).unwrap();
+        catalog.run_request(command, Some("show"), options, Some(Default::default())).unwrap();
         catalog.change_disk(create_finish_command("base", 1, 0)).unwrap();
         catalog
     }
 
     fn change_disk(&mut self, command: P) -> Result<(), ControlError> {
         let command = AdminCommand::Protection { volume_id: DISK_ID, command };
-        self.run_command(command, None, &Default::default())
+        let condition =
+            command.needs_mirror_condition().then(|| MirrorCondition::from_target(self.get_disk()));
+        self.run_request(command, None, &Default::default(), condition)
     }
 
     fn get_disk(&self) -> &VolumeEntry {
@@ -192,4 +194,51 @@ fn distinguishes_upgraded_volumes_of_two_clusters_and_snapshot_after_loss() {
     assert_ne!(identities[0].content_id, identities[1].content_id);
     assert_eq!(after_loss.snapshot_id, identities[0].snapshot_id);
     assert_ne!(after_loss.content_id, identities[0].content_id);
+}
+
+fn create_handover(cluster_id: u64) -> P {
+    let successor =
+        Successor { cluster_id: ClusterId::new(cluster_id), history_id: None, volume_id: DISK_ID };
+    P::HandOver { successor, cluster_id: ClusterId::ZERO, end_layer_id: BASE_LAYER_ID }
+}
+
+#[test]
+fn hands_demoted_volume_over_to_one_successor() {
+    let mut catalog = Catalog::from_replica(None);
+    assert_refused(catalog.change_disk(create_handover(1)), "not demoted");
+
+    for command in [P::Demote, create_handover(1), create_handover(1)] {
+        catalog.change_disk(command).unwrap();
+    }
+
+    assert_refused(catalog.change_disk(create_handover(2)), "another replica");
+}
+
+#[test]
+fn refuses_commands_of_earlier_mirror() {
+    let mut catalog = Catalog::from_replica(Some(FOLLOWING));
+    let report = PoolCommand::RecordMirrorCycle { interval: Duration::from_secs(1), result: None };
+
+    for command in [
+        AdminCommand::Protection { volume_id: DISK_ID, command: create_begin_command(1, true) },
+        AdminCommand::Pool { name: "show".into(), command: report },
+    ] {
+        assert_refused(catalog.run_command(command, None, &Default::default()), "upgrade finalize");
+    }
+}
+
+#[test]
+fn starts_branch_and_ends_synchronization_in_restored_cluster() {
+    let mut catalog = Catalog::from_replica(Some(FOLLOWING));
+    let restore_disk = |catalog: &Catalog| {
+        catalog.machine.cluster().create_restored_state(HistoryId::new(7)).volumes.remove(0)
+    };
+    catalog.change_disk(P::MarkSynchronized).unwrap();
+    assert_eq!(restore_disk(&catalog).replica, Some(FOLLOWING));
+
+    for command in [P::Promote { is_forced: false }, P::Demote] {
+        catalog.change_disk(command).unwrap();
+        let terms = [catalog.get_disk().term, restore_disk(&catalog).term].map(Option::unwrap);
+        assert_ne!(terms[0].branch_id, terms[1].branch_id);
+    }
 }

@@ -177,7 +177,13 @@ pub enum PoolCommand {
     DeleteSchedule {
         schedule_name: String,
     },
+    /// Sent by a mirror before cluster version 5, and refused.
     RecordMirrorCycle {
+        interval: Duration,
+        result: Option<Result<Duration, String>>,
+    },
+    RecordLinkCycle {
+        link_id: u32,
         interval: Duration,
         /// The duration of a cycle that has copied every volume, or why it has not. `None` at its start.
         result: Option<Result<Duration, String>>,

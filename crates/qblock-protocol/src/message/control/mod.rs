@@ -50,7 +50,9 @@ pub use self::pool::{ListPools, PoolStatus};
 pub use self::process::{
     GatewayReport, ListProcesses, ProcessReport, ProcessStatus, ReportProcess, VolumeTraffic,
 };
-pub use self::protection::{ProtectionCommand, ReceivedSnapshot, ReceivedVolume};
+pub use self::protection::{
+    AdministerMirror, MirrorCondition, ProtectionCommand, ReceivedSnapshot, ReceivedVolume,
+};
 pub use self::recovery::{BeginRebuild, PrepareRebuild, RemoveController, RestoreState};
 pub use self::status::{
     ClusterStatus, ControllerInfo, ControllerList, GetRateWindow, GetStatus, Hold, ListControllers,
@@ -104,6 +106,8 @@ define_methods! {
     403: DelegateFence => ControlReply<Vec<String>>, [Operator];
     404: DelegateAnnouncementCheck => ControlReply<BTreeSet<String>>, [Operator];
     405: DelegateFenceOffer => ControlReply<Vec<String>>, [Operator];
+
+    470: AdministerMirror => ControlReply<AdminReply>, [Admin];
 }
 
 /// Longest time for which the leader lets a request wait for another process, excluding the time

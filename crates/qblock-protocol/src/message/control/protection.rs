@@ -2,7 +2,47 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Holder, LayerId, Parent, Replica, SnapshotCreator, SnapshotOrigin};
+use super::{AdminCommand, Administer, ControlError};
+use crate::{
+    ClusterId, Holder, LayerId, MirrorTerm, Parent, Replica, ReplicaRole, SnapshotCreator,
+    SnapshotOrigin, Successor, VolumeEntry, VolumeId,
+};
+
+/// Like [`Administer`], and refused with `TargetReplaced` unless the existing volume that the command names
+/// meets `condition` (M3). It needs cluster version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdministerMirror {
+    pub request: Administer,
+    pub condition: MirrorCondition,
+}
+
+/// The part of a volume's entry on which a mirror's decisions depend.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MirrorCondition {
+    pub volume_id: VolumeId,
+    pub creation_id: u64,
+    pub term: Option<MirrorTerm>,
+    pub role: Option<ReplicaRole>,
+    pub successor: Option<Successor>,
+    /// The head layer and the loss count of a target. Those of a source change at any time.
+    pub content: Option<(LayerId, u32)>,
+}
+
+impl MirrorCondition {
+    pub fn from_source(volume: &VolumeEntry) -> Self {
+        let VolumeEntry { volume_id, creation_id, term, successor, .. } = *volume;
+        Self { volume_id, creation_id, term, role: volume.get_role(), successor, content: None }
+    }
+
+    pub fn from_target(volume: &VolumeEntry) -> Self {
+        let content = Some((volume.head_layer_id, volume.loss_change_count));
+        Self { content, ..Self::from_source(volume) }
+    }
+
+    pub fn is_met_by(&self, volume: &VolumeEntry) -> bool {
+        *self == Self::from_source(volume) || *self == Self::from_target(volume)
+    }
+}
 
 /// An incomplete volume to which only `owner` writes, until [`ProtectionCommand::FinishReceive`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,14 +115,14 @@ pub enum ProtectionCommand {
         loss_change_count: u32,
         /// Whether the head returns to its content before the receive.
         keeps_head: bool,
-        /// The next state of a replica.
+        /// Set only by a mirror before cluster version 5, and refused.
         replica: Option<Replica>,
     },
     /// Rolls the receive of `owner` back, if it is unfinished.
     AbortReceive {
         owner: Holder,
     },
-    /// Makes a closed volume a replica.
+    /// Makes a closed volume or a synchronized replica a demoted one.
     Demote,
     /// Like `Demote`, and keeps the head in a snapshot, so that a mirror may replace it.
     Resync,
@@ -105,13 +145,67 @@ pub enum ProtectionCommand {
         snapshot: ReceivedSnapshot,
         /// The command is refused unless the volume still has this count (R21).
         loss_change_count: u32,
+        /// Ignored.
         replica: Replica,
     },
+    /// Gives a source its first term, unless it has one or can have handed over (M1). Like every command, it
+    /// has the nodes store the whole entry.
+    EnsureTerm,
+    /// Makes a replica follow the source that has `term` (M4).
+    AdoptTerm {
+        term: Option<MirrorTerm>,
+        link_id: u32,
+        /// The snapshots that the mirror must not delete, although the source lacks them.
+        retained_layer_ids: Vec<LayerId>,
+    },
+    /// Records the successor of a demoted volume (M2).
+    HandOver {
+        successor: Successor,
+        /// That of the demoted volume.
+        cluster_id: ClusterId,
+        /// The successor has the snapshots below this layer, and decides on their deletion from now on.
+        end_layer_id: LayerId,
+    },
+    /// Follows `HandOver` at the source.
+    MarkSynchronized,
+}
+
+impl AdminCommand {
+    /// Returns whether only an [`AdministerMirror`] may carry the command.
+    pub fn needs_mirror_condition(&self) -> bool {
+        use ProtectionCommand as P;
+        matches!(
+            self,
+            Self::CreateReceivedVolume(ReceivedVolume { replica: Some(_), .. })
+                | Self::Protection {
+                    command: P::CreateMirrorSnapshot { .. }
+                        | P::BeginReceive { is_mirror: true, .. }
+                        | P::FinishReceive { replica: Some(_), .. }
+                        | P::MarkOrphaned
+                        | P::RenameSnapshot { .. }
+                        | P::AddUnchangedSnapshot { .. }
+                        | P::EnsureTerm
+                        | P::AdoptTerm { .. }
+                        | P::HandOver { .. }
+                        | P::MarkSynchronized,
+                    ..
+                }
+        )
+    }
 }
 
 impl ProtectionCommand {
     /// Returns whether the command needs the same evidence as a revert that no client has the volume open (W9).
     pub fn needs_closed_head(&self) -> bool {
         matches!(self, Self::BeginReceive { is_mirror: false, .. } | Self::Demote | Self::Resync)
+    }
+}
+
+impl ControlError {
+    pub fn from_rolled_back_receive(name: &str) -> Self {
+        Self::InvalidArgument(format!(
+            "the receive into volume {name:?} was rolled back, after a promotion or a lost connection to \
+             the controllers; run the command again"
+        ))
     }
 }

@@ -306,6 +306,7 @@ impl Scenario {
             let request =
                 Administer { stored_fence, ..Administer::new(self.allocate_id(), command.clone()) };
             let request = AdminRequest {
+                mirror_condition: None,
                 request,
                 options: Default::default(),
                 unix_seconds: 0,
