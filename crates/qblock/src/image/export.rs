@@ -10,7 +10,7 @@ use futures::{Stream, TryStreamExt, stream};
 use qblock_client::admin::Admin;
 use qblock_client::{Client, ClientConfig, ClientKind, Segment, Volume, VolumeError};
 use qblock_protocol::message::control::VolumeCommand;
-use qblock_protocol::{VolumeEntry, compute_device_bytes};
+use qblock_protocol::{ClaimState, VolumeEntry, compute_device_bytes};
 use tokio::sync::mpsc;
 
 use super::writer::{ImageWriter, PendingFile};
@@ -80,12 +80,20 @@ async fn compute_image_bytes(
     let device_bytes = compute_device_bytes(exact_bytes);
     let padding = volume.read_bytes(exact_bytes, (device_bytes - exact_bytes) as usize).await?;
     // A guest can write the padding before the temporary snapshot is taken.
-    let is_unchanging = snapshot.is_some() || entry.holder.is_none();
+    let is_unchanging = snapshot.is_some() || !has_writer(entry);
     Ok(if is_unchanging && padding.iter().all(|&byte| byte == 0) {
         exact_bytes
     } else {
         device_bytes
     })
+}
+
+/// A multi-attach volume has no holder during each hand-over between its writers.
+fn has_writer(entry: &VolumeEntry) -> bool {
+    entry.holder.is_some()
+        || (entry.is_multi_attach
+            && (!entry.attachments.is_empty()
+                || entry.claims.iter().any(|claim| claim.state == ClaimState::Writer)))
 }
 
 async fn write_consistent_image(
@@ -106,7 +114,7 @@ async fn write_consistent_image(
         let check = check_unchanged(admin, source, entry);
         run_until_terminated(termination, write_image(source, writer, size_bytes, check)).await
     };
-    if volume.is_read_only() || entry.holder.is_none() {
+    if volume.is_read_only() || !has_writer(entry) {
         return write_image(volume).await;
     }
     let name = &entry.name;

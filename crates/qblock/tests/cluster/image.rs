@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use rustix::pty::{OpenptFlags, openpt};
 use serde_json::json;
 
-use crate::support::{KillOnDrop, MIB, TestCluster, TestVolume, generate_data};
+use crate::support::{KillOnDrop, MIB, TestCluster, TestVolume, generate_data, wait_until};
 
 /// Returns an import of `name` that has attached its volume and waits for more input.
 fn start_stalled_import(cluster: &TestCluster, name: &str) -> KillOnDrop {
@@ -179,6 +179,26 @@ fn exports_one_point_in_time_while_attached_volume_is_overwritten() {
     assert!(export.0.wait().unwrap().success());
     assert!(actual == expected[1..]);
     assert_eq!(cluster.run_json("volume info disk")["snapshots"], json!([]));
+}
+
+#[test]
+fn exports_multi_attach_volume_whose_guest_does_not_hold_it_at_start() {
+    let cluster = TestCluster::start("--nodes 3");
+    cluster.run("volume create disk --size 8MiB --multi-attach");
+    let attachment = cluster.run_json("volume attach disk --gateway gateway-0");
+    let export_name = attachment["export_name"].as_str().unwrap();
+    let (volume, expected) = (cluster.open_volume(0, export_name), generate_data(1, 8 * MIB));
+    volume.write_all(0, &expected);
+    volume.disconnect();
+    wait_until(|| cluster.run_json("volume info disk"), |info| info["holder"].is_null());
+    let (mut export, mut output) = start_stalled_export(&cluster, "disk");
+
+    cluster.open_volume(0, export_name).write_all(7 * MIB, &generate_data(2, MIB));
+
+    let mut actual = Vec::new();
+    output.read_to_end(&mut actual).unwrap();
+    assert!(export.0.wait().unwrap().success());
+    assert!(actual == expected[1..]);
 }
 
 #[test]
