@@ -68,6 +68,9 @@ pub(crate) struct AttachmentState {
     /// The discards that consist of several writes. A snapshot between two of them would share the
     /// remaining blocks, whose tombstones would then need space (R2).
     pub divided_discards: PendingSet,
+    /// Held while a drain waits for them. A large discard passes it first, or a queue of them would
+    /// starve the drain.
+    pub discard_gate: Mutex<()>,
     /// The end of the latest part of one of them.
     discard_progress_time: Cell<Option<Instant>>,
     /// Shared by all who wait for `drain_lock`, because the controllers repeat their request.
@@ -465,6 +468,7 @@ impl VolumeState {
             if mode == DetachMode::RenewUncleanly {
                 return drain_lock.write().await;
             }
+            let _gate_guard = self.attachment.discard_gate.lock().await;
             loop {
                 divided_discards.wait_for_earlier_operations().await;
                 let guard = drain_lock.write().await;

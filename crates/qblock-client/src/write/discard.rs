@@ -66,6 +66,7 @@ impl VolumeState {
         }
         // This can end the attachment, so it precedes the guard.
         self.resolve_indeterminate_writes(&range).await?;
+        drop(self.attachment.discard_gate.lock().await);
         // Only the holder may discard, even if the range is empty.
         drop(self.acquire_attachment(&[stamp]).await?);
         let result = discard.discard_range(range, self.begin_divided_discard()).await;
