@@ -13,7 +13,7 @@ The check approved a stop, and writes then got `EIO` after 60 s. It counted vote
 
 The check refuses both. A node's probe also writes the `witness` file, because an idle node would not notice the failure.
 
-The outages themselves remain if a node fails instead of being stopped. They are [known issues](../../docs/known-issues.md).
+The leader now also [replaces such a witness](unreachable-witness-is-not-replaced.md). The outage beside an unwritable file remains if a node fails instead of being stopped, and is a [known issue](../../docs/known-issues.md).
 
 ## Tests
 

@@ -12,7 +12,10 @@ pub(crate) fn plan_witness_lists(
     state: &ClusterState,
     replica_sets: impl Iterator<Item = [NodeId; REPLICA_COUNT]>,
     can_report: impl Fn(&NodeEntry) -> bool,
+    is_reachable: impl Fn(&NodeEntry) -> bool,
 ) -> Vec<(NodeId, WitnessIds)> {
+    // A node that accepts no connection stores no position, although its heartbeats arrive.
+    let is_up = |node: &NodeEntry| node.liveness == Liveness::Up && is_reachable(node);
     let nodes = || state.iter_nodes().filter(|node| node.mode != NodeMode::Removed);
     let candidates = Vec::from_iter(nodes().filter(|it| is_up(it) && it.mode == NodeMode::Active));
     let hosts = BTreeSet::from_iter(candidates.iter().map(|node| &node.host));
@@ -105,10 +108,6 @@ fn is_in_used_rack(node: &NodeEntry, witnesses: &[&NodeEntry], other: &NodeEntry
     other.rack != node.rack && witnesses.iter().any(|witness| witness.rack == other.rack)
 }
 
-fn is_up(node: &NodeEntry) -> bool {
-    node.liveness == Liveness::Up
-}
-
 fn order_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
     (first.min(second), first.max(second))
 }
@@ -152,7 +151,9 @@ mod tests {
     /// Applies the plan for a cluster whose only group has the nodes 0 to 2. Returns the list of node 0.
     fn update_lists(nodes: &mut [NodeEntry], can_report: bool) -> Vec<u32> {
         let (state, members) = (create_state(nodes, Revision::new(1)), [0, 1, 2].map(NodeId::new));
-        for (node_id, list) in plan_witness_lists(&state, [members].into_iter(), |_| can_report) {
+        for (node_id, list) in
+            plan_witness_lists(&state, [members].into_iter(), |_| can_report, |_| true)
+        {
             nodes[node_id.get() as usize].witness_ids = list;
         }
         nodes[0].witness_ids.iter().map(|node_id| node_id.get()).collect()

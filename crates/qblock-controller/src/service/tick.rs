@@ -131,7 +131,11 @@ impl Leader {
             self.nodes.borrow().get_report(node.node_id).is_some_and(|report| report.is_confirmed)
                 && self.measure_node_silence(node.node_id) < max_silence
         };
-        let lists = plan_witness_lists(self.borrow_machine().cluster(), replica_sets, can_report);
+        let is_reachable = |node: &NodeEntry| {
+            !self.links.borrow().is_node_unreachable(&node.name, self.replica.config.node_timeout)
+        };
+        let machine = self.borrow_machine();
+        let lists = plan_witness_lists(machine.cluster(), replica_sets, can_report, is_reachable);
         (!lists.is_empty()).then_some(Command::SetWitnessLists(lists))
     }
 }

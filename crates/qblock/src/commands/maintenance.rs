@@ -153,7 +153,7 @@ fn check_certificates(state: &ClusterState, status: &Status, scope: &HoldScope) 
         let witness_ids =
             state.get_node(partner.node_id).into_iter().flat_map(|it| &*it.witness_ids);
         let witnesses = Vec::from_iter(witness_ids.filter_map(|&node_id| state.get_node(node_id)));
-        // The leader replaces a witness only once its heartbeats have ended.
+        // The leader replaces a witness only once it has noticed the failure.
         let unreachable =
             witnesses.iter().find(|it| it.liveness == Liveness::Up && !is_running(it));
         if let Some(witness) = unreachable {
