@@ -6,7 +6,7 @@ use std::io::{BufReader, BufWriter, Read, Write};
 use std::pin::pin;
 use std::thread;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{TryStreamExt, stream};
 use qblock_client::{ClientKind, ClusterDirectory, DifferenceBase};
 use qblock_protocol::message::control::ControlError;
@@ -55,7 +55,15 @@ fn get_snapshot<'a>(volume: &'a VolumeEntry, name: &str) -> Result<&'a Snapshot,
 
 fn find_base(site: &Site, entry: &VolumeEntry, name: (&str, &str)) -> Result<DifferenceBase> {
     if name.0 == entry.name {
-        return Ok(DifferenceBase::Snapshot(get_snapshot(entry, name.1)?.layer_id));
+        let layer_id = get_snapshot(entry, name.1)?.layer_id;
+        // A stored stream of the base has its former identity, so a restore would refuse the increment.
+        ensure!(
+            layer_id >= entry.loss_layer_id,
+            "the base {:?} precedes a loss in the volume or its parent, so its blocks may be lost or \
+             changed; see `qblock loss list`, and start a new chain from a new snapshot",
+            format!("{}@{}", name.0, name.1)
+        );
+        return Ok(DifferenceBase::Snapshot(layer_id));
     }
     match site.find_parent(entry.parent) {
         Some((parent, snapshot)) if (&*parent.name, &*snapshot.name) == name => {

@@ -62,8 +62,11 @@ fn copies_no_lost_block_and_uses_no_base_that_loss_has_changed() {
     first.run("loss accept disk --yes");
     assert!(export_image(first, "disk@before") != intact_image);
     assert_exits_with_error(sender, "changed during the copy");
-    let increment = send_stream(first, "disk@after --from disk@before");
-    assert_refused(second, "backup", &increment, "no loss has changed");
+    first.assert_fails("snapshot send disk@after --from disk@before", "start a new chain");
+    first.run("volume clone disk@before clone");
+    first.run("snapshot create clone@first");
+    let increment = send_stream(first, "clone@first --from disk@before");
+    assert_refused(second, "clone", &increment, "no loss has changed");
     run_cycle(first, second);
     assert_same_image((first, "disk"), (second, "disk"));
     assert_same_image((first, "disk@after"), (second, "disk@after"));
