@@ -199,7 +199,7 @@ mod tests {
                     assert!(racks.is_sorted_by(|a, b| a < b), "node={node:?} racks={racks:?}");
                 }
                 let state = create_state(&nodes, Revision::new(1));
-                assert_eq!(plan_witness_lists(&state, [].into_iter(), |_| true), []);
+                assert_eq!(plan_witness_lists(&state, [].into_iter(), |_| true, |_| true), []);
             }
         }
     }
@@ -248,7 +248,7 @@ mod tests {
 
         let counts = [1, 1 << Revision::BITS_PER_REBUILD].map(|revision| {
             let state = create_state(&nodes, Revision::new(revision));
-            plan_witness_lists(&state, [].into_iter(), |_| true).len()
+            plan_witness_lists(&state, [].into_iter(), |_| true, |_| true).len()
         });
 
         assert_eq!(counts, [0, 4]);
