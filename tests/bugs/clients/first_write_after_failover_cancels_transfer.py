@@ -22,7 +22,9 @@ def test_migration():
         cluster.attach_guest(2)
         source = cluster.start_qemu(2, "quickstart")
         source.check_command("write -P 1 0 4k" if IS_CONTROL else "read -P 1 0 4k")
-        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
+        arguments = ["volume", "transfer", "quickstart", "--to", "gateway-1", "--from", "gateway-2"]
+        if (transfer := cluster.run_qblock(*arguments, check=False)).returncode:
+            return True, f"the transfer: {transfer.stderr.strip()}"
         destination = cluster.start_qemu(1, "quickstart")
         source.check_command("write -P 2 0 4k")
         error = destination.run_command("write -P 3 0 4k")

@@ -38,7 +38,8 @@ def test_withdrawal():
         transfer = cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0", check=False)
         assert "volume unlock" in transfer.stderr, transfer
         stale_guest.check_command("read 0 4k")
-        assert "stays on" in cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1").stdout
+        withdrawal = cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1", "--from", "gateway-1")
+        assert "stays on" in withdrawal.stdout
         guest.check_command("write -P 0xbb 0 4k")
         guest.process.communicate(b"quit\n")
         wait_until(lambda: "gateway-1" not in cluster.get_volume_info("quickstart")["open_on"], 90)

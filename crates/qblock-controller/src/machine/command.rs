@@ -63,6 +63,13 @@ pub(crate) enum Command {
         volume_id: VolumeId,
         claim_ids: BTreeSet<ClaimId>,
     },
+    /// See `StateMachine::update_migration`.
+    UpdateMigration {
+        volume_id: VolumeId,
+        transfer_revision: Option<Revision>,
+        is_overdue: bool,
+        survey: Survey,
+    },
     /// Detaches any other holder of the expected epoch uncleanly.
     AttachWriter {
         request: AttachWriter,

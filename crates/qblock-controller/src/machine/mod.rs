@@ -149,6 +149,9 @@ impl StateMachine {
             Command::MarkOverlappingClaims { volume_id, claim_ids } => {
                 self.mark_overlapping_claims(volume_id, &claim_ids)
             }
+            Command::UpdateMigration { volume_id, transfer_revision, is_overdue, survey } => {
+                self.update_migration(volume_id, transfer_revision, is_overdue, &survey)
+            }
             Command::AttachWriter { request, is_gateway, survey } => {
                 return self.attach_writer(request, is_gateway, &survey);
             }

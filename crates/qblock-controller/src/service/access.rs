@@ -89,9 +89,12 @@ impl Leader {
             VolumeCommand::Attach { is_forced: false, .. } if volume.attachments.is_empty() => {
                 return self.survey_claims(&volume, is_open, deadline).await;
             }
+            VolumeCommand::Transfer { gateway_name, source_name: None }
+            | VolumeCommand::RequestTransfer { gateway_name, .. } => {
+                return self.survey_guests(&volume, gateway_name, request.request_id).await;
+            }
             VolumeCommand::Detach { is_forced: false, .. }
             | VolumeCommand::Transfer { .. }
-            | VolumeCommand::RequestTransfer { .. }
             | VolumeCommand::DeclineTransfer { .. } => {
                 let has_no_id = volume.attachments.is_empty();
                 let mut survey =

@@ -15,6 +15,7 @@ use super::confirmation::Confirmation;
 use super::holds::HoldDeadlines;
 use super::links::LinkMonitor;
 use super::liveness::NodeMonitor;
+use super::migration::TransferTimers;
 use super::omitted_volumes::OmittedVolumes;
 use super::process::ProcessReports;
 use super::resolution::ResolutionTracker;
@@ -39,6 +40,7 @@ pub(super) struct Leader {
     pub links: RefCell<LinkMonitor>,
     pub hold_deadlines: RefCell<HoldDeadlines>,
     pub trash_starts: RefCell<TrashStarts>,
+    pub transfer_timers: RefCell<TransferTimers>,
     pub resolution: RefCell<ResolutionTracker>,
     pub omitted_volumes: RefCell<OmittedVolumes>,
     pub recorded_requests: RefCell<RecordedRequests>,
@@ -72,6 +74,7 @@ impl Leader {
             links: RefCell::default(),
             hold_deadlines: RefCell::default(),
             trash_starts: RefCell::default(),
+            transfer_timers: RefCell::default(),
             resolution: RefCell::default(),
             omitted_volumes: RefCell::default(),
             recorded_requests: RefCell::default(),

@@ -16,6 +16,7 @@ mod links;
 mod liveness;
 mod losses;
 mod margin;
+mod migration;
 mod node;
 mod node_processes;
 mod omitted_volumes;
@@ -40,7 +41,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join4;
+use futures::future::join5;
 use qblock_protocol::Method;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, ListControllers, ProbeControllerDisk,
@@ -53,6 +54,7 @@ use qblock_rpc::{Listener, Network, PeerIdentity, Router, ServerConnection};
 use tokio::time::{sleep, timeout};
 
 use self::leader::{Leader, MAJORITY_CHECK_INTERVAL};
+use self::migration::MIGRATION_CHECK_INTERVAL;
 use self::replica::Replica;
 use self::updates::VolumeForm;
 #[cfg(feature = "raft")]
@@ -169,11 +171,12 @@ impl Service {
             .add_leader_route(Leader::handle_add_block_loss)
             .add_leader_route(Leader::handle_list_outdated_clients)
             .add_leader_route(Leader::handle_fence_silent_holder);
-        join4(
+        join5(
             router.serve_scoped(listener),
             self.run_ticks(),
             self.run_majority_checks(),
             self.run_audit_output(),
+            self.run_migration_checks(),
         )
         .await;
     }
@@ -186,6 +189,17 @@ impl Service {
                 leader.record_majority_contact();
             }
             sleep(MAJORITY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// A check waits for gateways, so it is no part of a tick.
+    async fn run_migration_checks(&self) {
+        loop {
+            sleep(MIGRATION_CHECK_INTERVAL).await;
+            let leader = self.leader.borrow().clone();
+            if let Some(leader) = leader {
+                leader.check_migrations().await;
+            }
         }
     }
 

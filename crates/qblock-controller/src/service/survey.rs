@@ -1,6 +1,6 @@
 //! Asks the clients of a volume which of its claims and IDs have a connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use qblock_protocol::message::control::{Connections, HolderAction};
@@ -132,6 +132,20 @@ impl Leader {
             false if has_no_client && !has_paused_session => ClientStatus::Disconnected,
             false => ClientStatus::Silent,
         })
+    }
+
+    /// Adds the replies of `sessions` to `survey`.
+    pub async fn survey_sessions(
+        &self,
+        sessions: BTreeSet<Holder>,
+        volume_id: VolumeId,
+        survey: &mut Survey,
+        deadline: Instant,
+    ) -> HandlerResult<()> {
+        let queries = sessions.iter().map(|it| self.query_connections(it, volume_id, deadline));
+        let replies = try_join_all(queries).await?.into_iter().zip(sessions);
+        survey.sessions.extend(replies.filter_map(|(reply, session)| Some((session, reply?))));
+        Ok(())
     }
 
     /// Returns `None` if the session is silent.

@@ -98,6 +98,7 @@ impl<'a> Guests<'a> {
             source_name: find_source_name(&converted.claims, name),
             destination_name: name.clone(),
             revision: volume.revision,
+            awaits_connection: false,
         });
         // Only format 3 set `creation_id`, and counted the unlocks. A gateway that is alone in having
         // the volume open is no proven writer: its guest's replacement can have stopped.

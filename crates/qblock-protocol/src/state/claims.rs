@@ -66,6 +66,25 @@ pub struct Transfer {
     pub source_name: Option<String>,
     pub destination_name: String,
     pub revision: Revision,
+    /// Whether the destination has requested it, and the leader has not seen a connection there. It then expires.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub awaits_connection: bool,
+}
+
+/// The source of a requested transfer, until its guest's process is known to have ended (W6).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MigrationSource {
+    /// `None` for the bare name.
+    pub attachment_id: Option<AttachmentId>,
+    pub gateway_name: String,
+    /// The session that had the guest's connection. Only it can report that connection's end.
+    pub session_id: Option<u64>,
+}
+
+impl MigrationSource {
+    pub fn get_session(&self) -> Option<Holder> {
+        Some(Holder { name: self.gateway_name.clone(), session_id: self.session_id? })
+    }
 }
 
 /// The data to which an export name resolved.

@@ -39,7 +39,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::claims::{
     AccessRefusal, Attachment, AttachmentId, Claim, ClaimState, ClientHistory, ExportTarget,
-    InvalidAttachmentId, Transfer, WriterId,
+    InvalidAttachmentId, MigrationSource, Transfer, WriterId,
 };
 pub use self::deleted::DeletedVolumes;
 pub use self::deletion::DeletionIntent;

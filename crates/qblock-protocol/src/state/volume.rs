@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qblock_encoding::is_default;
 use serde::{Deserialize, Serialize};
 
-use super::claims::{Attachment, Claim, Transfer};
+use super::claims::{Attachment, Claim, MigrationSource, Transfer};
 use super::deletion::DeletionIntent;
 use super::protection::{Receive, Replica, SnapshotCreator, SnapshotOrigin, Trash};
 use super::term::{MirrorTerm, Successor};
@@ -155,6 +155,9 @@ pub struct VolumeEntry {
     /// Set once a demoted volume is handed over (M2).
     #[serde(default, skip_serializing_if = "is_default")]
     pub successor: Option<Successor>,
+    /// At most one per gateway and export name (W6). Empty below cluster version 5.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub migration_sources: Vec<MigrationSource>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use qblock_client::ClientConfig;
 use qblock_gateway::{LocalGateway, ReloadError, WorkerSnapshot};
+use qblock_protocol::VersionRange;
 use qblock_protocol::message::control::{ProcessReport, ReportProcess};
 use qblock_quorum::{Cluster as ClusterView, ClusterConfig};
 use qblock_rpc::Network;
@@ -42,7 +43,8 @@ pub(super) type EventSender = UnboundedSender<GatewayEvent>;
 
 /// Tells the leader whether commands must wait for this gateway, as `qblock gateway run` does (W9).
 async fn report_process(view: &ClusterView, is_running: bool) {
-    let report = is_running.then(ProcessReport::default);
+    let cluster_versions = VersionRange::get_supported();
+    let report = is_running.then(|| ProcessReport { cluster_versions, ..ProcessReport::default() });
     let _ = view.call_controller(&ReportProcess { report }).await;
 }
 

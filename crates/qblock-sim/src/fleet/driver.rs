@@ -34,6 +34,8 @@ struct Slot {
     start_revision: Revision,
     /// Whether the incoming QEMU of its migration has connected.
     is_destination_ready: Rc<Cell<bool>>,
+    /// Whether the libvirt hook has requested its latest transfer.
+    is_requested: Rc<Cell<bool>>,
 }
 
 pub(super) struct Driver {
@@ -188,8 +190,10 @@ impl Driver {
                 let end = if step.has_bit(7) { StreamEnd::Reset } else { StreamEnd::Close };
                 self.pick_connection(&step, Connection::is_open_at_gateway)?.close_at_proxy(end);
             }
-            Action::StartMigration => self.start_migration(step).await?,
-            Action::FinishMigration => self.finish_migration(step)?,
+            Action::StartMigration | Action::RequestMigration | Action::AbandonMigration => {
+                self.start_migration(step).await?
+            }
+            Action::FinishMigration => self.finish_migration(step).await?,
             Action::AbortMigration => self.abort_migration(step).await?,
             Action::Revert
             | Action::ReplaceVolume
@@ -350,8 +354,12 @@ impl Driver {
             drop(guest.read(0));
         }
         let start_revision = fleet.cluster().borrow_state().revision();
-        let slot =
-            Slot { guest: guest.clone(), start_revision, is_destination_ready: Rc::default() };
+        let slot = Slot {
+            guest: guest.clone(),
+            start_revision,
+            is_destination_ready: Rc::default(),
+            is_requested: Rc::default(),
+        };
         self.slots.borrow_mut()[step.slot_index] = Some(slot);
         Some(guest)
     }
@@ -406,14 +414,14 @@ impl Driver {
         let attachment_id = entry.attachments.first().map(|attachment| attachment.attachment_id);
         let guest = &slot.guest;
         let is_migratable = guest.kind() == ClientKind::Qemu
-            && guest.attachment_id() == attachment_id
+            && (guest.attachment_id() == attachment_id || step.action == Action::RequestMigration)
             && guest.count_connections() > 0
             && !guest.export_name().contains('@');
         (is_migratable && !entry.is_multi_attach).then_some(slot)
     }
 
     async fn start_migration(self: &Rc<Self>, step: Step) -> Option<()> {
-        let Slot { guest, start_revision, is_destination_ready } =
+        let Slot { guest, start_revision, is_destination_ready, is_requested } =
             self.find_migratable_slot(&step)?;
         let (fleet, destination_index) = (&self.fleet, step.gateway_index);
         if guest.get_destination_index().is_some() || guest.gateway_index() == destination_index {
@@ -452,8 +460,13 @@ impl Driver {
             // An operator omits `--from` if only one guest exists.
             let source_index =
                 Some(guest.gateway_index()).filter(|_| !driver.is_fault_free() || step.has_bit(6));
-            let result = driver.fleet.transfer_volume(source_index, destination_index).await;
-            if let Err(error @ AdminError::Refused(_)) = &result {
+            is_requested.set(step.action != Action::StartMigration);
+            let result = match is_requested.get() {
+                true => driver.fleet.request_transfer(&guest, destination_index).await,
+                false => driver.fleet.transfer_volume(source_index, destination_index).await,
+            };
+            // After a fault, the hook refuses if it cannot tell the guests apart.
+            if let (Err(error @ AdminError::Refused(_)), false) = (&result, is_requested.get()) {
                 assert!(
                     !driver.fleet.is_rightful(&guest)
                         || driver
@@ -465,7 +478,8 @@ impl Driver {
                     "W6: the transfer of a valid ID failed: {error}"
                 );
             }
-            if result.is_ok() && others.is_empty() && guest.is_running() {
+            let is_followed = step.action != Action::AbandonMigration;
+            if result.is_ok() && others.is_empty() && guest.is_running() && is_followed {
                 is_destination_ready.set(false);
                 let connect = guest.connect_destination(destination_index);
                 spawn_local(async move { is_destination_ready.set(connect.await.is_ok()) });
@@ -475,25 +489,34 @@ impl Driver {
         .await
     }
 
-    fn finish_migration(&self, step: Step) -> Option<()> {
-        let Slot { guest, is_destination_ready, .. } = self.find_slot(&step)?;
+    async fn finish_migration(self: &Rc<Self>, step: Step) -> Option<()> {
+        let Slot { guest, is_destination_ready, is_requested, .. } = self.find_slot(&step)?;
+        let source_index = guest.gateway_index();
         guest.get_destination_index().filter(|_| is_destination_ready.get() && guest.is_idle())?;
         if step.has_bit(0) && !self.is_fault_free() {
             guest.switch_to_destination().close_client_side();
         } else {
             guest.finish_migration();
         }
+        // The hook's call can fail.
+        if is_requested.get() && (self.is_fault_free() || step.has_bit(1)) {
+            self.run_operator(async move |it| {
+                it.fleet.decline_transfer(&guest, source_index).await
+            })
+            .await;
+        }
         Some(())
     }
 
     async fn abort_migration(self: &Rc<Self>, step: Step) -> Option<()> {
-        let guest = self.find_slot(&step)?.guest;
-        guest.get_destination_index()?;
+        let Slot { guest, is_requested, .. } = self.find_slot(&step)?;
+        let destination_index = guest.get_destination_index()?;
         guest.abort_migration();
         if step.has_bit(0) && self.find_migratable_slot(&step).is_some() {
             let index = guest.gateway_index();
-            self.run_operator(async move |driver| {
-                driver.fleet.transfer_volume(Some(index), index).await
+            self.run_operator(async move |driver| match is_requested.get() {
+                true => driver.fleet.decline_transfer(&guest, destination_index).await,
+                false => driver.fleet.transfer_volume(Some(index), index).await,
             })
             .await;
         }

@@ -38,7 +38,7 @@ pub use self::guest::{ClientKind, Guest, RECONNECT_DELAY};
 use self::history::{GuestIndex, History};
 pub use self::nbd::GuestError;
 pub use self::operator::MigrationError;
-pub use self::schedule::{FIRST_FLEET_SEED, FleetSchedule};
+pub use self::schedule::{FIRST_FLEET_SEED, FIRST_HOOK_SEED, FleetSchedule};
 use crate::{Cluster, ClusterOptions, Failure, Report};
 
 pub const VOLUME_NAME: &str = "disk";

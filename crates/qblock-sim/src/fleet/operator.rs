@@ -134,6 +134,28 @@ impl Fleet {
         .await
     }
 
+    /// Sends what the libvirt hook does on the destination of `guest`.
+    pub async fn request_transfer(
+        &self,
+        guest: &Guest,
+        gateway_index: usize,
+    ) -> Result<(), AdminError> {
+        let (gateway_name, attachment_id) =
+            (format_gateway_name(gateway_index), guest.attachment_id());
+        self.run_command(VolumeCommand::RequestTransfer { gateway_name, attachment_id }).await
+    }
+
+    /// Sends what the libvirt hook does where a process of `guest` has ended.
+    pub async fn decline_transfer(
+        &self,
+        guest: &Guest,
+        gateway_index: usize,
+    ) -> Result<(), AdminError> {
+        let (gateway_name, attachment_id) =
+            (format_gateway_name(gateway_index), guest.attachment_id());
+        self.run_command(VolumeCommand::DeclineTransfer { gateway_name, attachment_id }).await
+    }
+
     pub async fn unlock_volume(&self) -> Result<(), AdminError> {
         self.run_command(VolumeCommand::Unlock).await
     }

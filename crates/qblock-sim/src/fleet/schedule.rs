@@ -20,6 +20,8 @@ use crate::{Failure, Report};
 
 /// From this seed on, a schedule runs NBD guests on the production gateway.
 pub const FIRST_FLEET_SEED: u64 = 3_000_000_000;
+/// From this seed on, half of the schedules migrate as the libvirt hook does.
+pub const FIRST_HOOK_SEED: u64 = FIRST_FLEET_SEED + 300;
 const STEP_COUNT: usize = 70;
 /// Time in which a request or command without faults completes.
 const SETTLE_DELAY: Duration = Duration::from_millis(200);
@@ -84,6 +86,10 @@ pub(super) enum Action {
     DetachByForce,
     Unlock,
     RebuildControllers,
+    /// A migration under the libvirt hook, which names no source and is also tried for a stale guest.
+    RequestMigration,
+    /// The hook requests a transfer, and no QEMU follows.
+    AbandonMigration,
 }
 
 /// Each action with its relative weight.
@@ -213,6 +219,39 @@ const BASE_SEQUENCES: &[&[(Action, usize, usize)]] = {
     ]
 };
 
+/// Like `BASE_SEQUENCES`, for schedules with the libvirt hook.
+#[rustfmt::skip]
+const HOOK_SEQUENCES: &[&[(Action, usize, usize)]] = {
+    use Action::{
+        AbandonMigration, BlockControllers, FinishMigration, PauseGateway, Read, RemoveFaults, ReplaceVolume,
+        RequestMigration, RestartGateway, Revert, StartQemu, StartQemuWithSameId, Write,
+    };
+    &[
+        // A replaced guest is evacuated.
+        &[
+            (StartQemu, 0, 0), (Write, 0, 0), (PauseGateway, 0, 0), (StartQemu, 1, 2), (Write, 1, 0),
+            (RemoveFaults, 0, 0), (RequestMigration, 0, 1), (FinishMigration, 0, 0), (Write, 0, 0),
+        ],
+        // So is one that has started beside the writer, or that the controllers do not know.
+        &[
+            (StartQemu, 0, 0), (Write, 0, 0), (BlockControllers, 0, 2), (StartQemu, 1, 2), (Read, 1, 0),
+            (Write, 0, 0), (RequestMigration, 1, 1), (FinishMigration, 1, 0), (Write, 1, 0),
+        ],
+        // A guest migrates after a revert, and after the reuse of its volume's name.
+        &[
+            (StartQemu, 0, 0), (Write, 0, 0), (Revert, 0, 0), (RequestMigration, 0, 1),
+            (FinishMigration, 0, 0), (Write, 0, 0), (ReplaceVolume, 0, 0), (RequestMigration, 0, 2),
+            (FinishMigration, 0, 0), (Write, 0, 0),
+        ],
+        // A second guest starts on the destination of an abandoned migration.
+        &[
+            (StartQemu, 0, 0), (Write, 0, 0), (AbandonMigration, 0, 1), (RestartGateway, 0, 2),
+            (Write, 0, 0), (Read, 0, 0), (StartQemuWithSameId, 1, 1), (Write, 1, 0), (Write, 0, 0),
+            (RequestMigration, 0, 2), (FinishMigration, 0, 0), (Write, 0, 0),
+        ],
+    ]
+};
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Step {
     pub action: Action,
@@ -275,11 +314,12 @@ fn draw_steps(
 
 fn mutate_sequence(
     rng: &mut SmallRng,
+    sequences: &[&[(Action, usize, usize)]],
     actions: &[(Action, u32)],
     start_action: Action,
 ) -> Vec<Step> {
     let mut steps = Vec::new();
-    for &(action, slot_index, gateway_index) in pick_item(rng, BASE_SEQUENCES) {
+    for &(action, slot_index, gateway_index) in pick_item(rng, sequences) {
         let action = if action == Action::StartQemu { start_action } else { action };
         let mut step = Step { action, slot_index, gateway_index, ..draw_step(rng, actions, 1) };
         if rng.random_bool(0.85) {
@@ -321,12 +361,22 @@ impl FleetSchedule {
         };
         let actions =
             [FAULT_FREE_ACTIONS, if is_fault_free { &[] } else { FAULT_ACTIONS }].concat();
-        let steps = match !is_fault_free && rng.random_bool(0.4) {
-            true => mutate_sequence(rng, &actions, start_action),
-            false => draw_steps(rng, actions, start_action),
+        let mut steps = match !is_fault_free && rng.random_bool(0.4) {
+            true => mutate_sequence(rng, BASE_SEQUENCES, &actions, start_action),
+            false => draw_steps(rng, actions.clone(), start_action),
         };
         let has_rebuild = steps.iter().any(|step| step.action == Action::RebuildControllers);
         options.uses_raft |= has_rebuild && rng.random_bool(0.3);
+        if seed >= FIRST_HOOK_SEED && rng.random_bool(0.5) {
+            if !is_fault_free && rng.random_bool(0.4) {
+                steps = mutate_sequence(rng, HOOK_SEQUENCES, &actions, start_action);
+            }
+            for step in steps.iter_mut().filter(|step| step.action == Action::StartMigration) {
+                let is_abandoned = !is_fault_free && rng.random_bool(0.2);
+                step.action =
+                    if is_abandoned { Action::AbandonMigration } else { Action::RequestMigration };
+            }
+        }
         Self { options, steps }
     }
 

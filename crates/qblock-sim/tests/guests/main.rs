@@ -9,6 +9,7 @@ mod leaderless;
 mod migration;
 mod names;
 mod reloads;
+mod requested_transfers;
 mod restarts;
 mod schedules;
 mod support;

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use qblock_sim::fleet::{FIRST_FLEET_SEED, FleetSchedule};
+use qblock_sim::fleet::{FIRST_FLEET_SEED, FIRST_HOOK_SEED, FleetSchedule};
 use qblock_sim::{Report, format_command};
 
 fn run_schedule(seed: u64) -> Report {
@@ -27,6 +27,23 @@ fn keeps_guarantee_and_reaches_refusals_in_random_schedules() {
         "guests.connect.HandshakeRefused",
         "guests.migrations",
         "guests.write.NotPermitted",
+    ] {
+        assert!(
+            reports.iter().any(|report| report.counters.get(name) > Some(&0)),
+            "no schedule reached {name}"
+        );
+    }
+}
+
+#[test]
+fn keeps_guarantee_in_random_schedules_with_libvirt_hook() {
+    let reports = Vec::from_iter((FIRST_HOOK_SEED..).take(200).map(run_schedule));
+
+    for name in [
+        "commands.DeclineTransfer.succeeded",
+        "commands.RequestTransfer.failed",
+        "commands.RequestTransfer.succeeded",
+        "steps.AbandonMigration",
     ] {
         assert!(
             reports.iter().any(|report| report.counters.get(name) > Some(&0)),

@@ -28,7 +28,15 @@ fn run_hook(cluster: &TestCluster, executable: &str, operation: &str, host: &str
     // A hook that fails can exit without reading.
     child.stdin.take().unwrap().write_all(definition.as_bytes()).ok();
     let output = child.wait_with_output().unwrap();
-    assert_eq!(output.stdout, b"", "libvirt would parse this as the guest's definition");
+    // libvirt parses any output as the guest's definition.
+    let text = String::from_utf8(output.stdout).unwrap();
+    if !text.is_empty() {
+        let (start, end) = (text.find("<metadata>").unwrap(), text.find("<devices>").unwrap());
+        assert_eq!(
+            (operation, [&text[..start], text[end..].trim()].concat()),
+            ("migrate", definition)
+        );
+    }
     output.status.success()
 }
 

@@ -51,6 +51,11 @@ impl StateMachine {
         is_forced: bool,
         survey: &Survey,
     ) -> CommandResult {
+        // A guest that has migrated and not written since has the ID of its source.
+        let source_name = (gateway_name.and_then(|name| volume.find_transfer_to(name)))
+            .filter(|_| volume.is_multi_attach && guard!("W1.detach-covers-destination"))
+            .and_then(|transfer| transfer.source_name.clone());
+        let gateway_name = source_name.as_deref().or(gateway_name);
         let is_selected = |name: &str| gateway_name.is_none_or(|selected| selected == name);
         if volume.attachments.is_empty() {
             match is_forced {
@@ -94,6 +99,9 @@ impl StateMachine {
     /// because a fence would fail its waiting writes.
     fn revoke_gateway(&mut self, volume: &mut VolumeEntry, gateway_name: &str) {
         volume.attachments.retain(|attachment| attachment.gateway_name != gateway_name);
+        let attachment_ids = Vec::from_iter(volume.attachments.iter().map(|it| it.attachment_id));
+        (volume.migration_sources)
+            .retain(|source| source.attachment_id.is_some_and(|id| attachment_ids.contains(&id)));
         volume.transfer.take_if(|transfer| {
             transfer.source_name.as_deref() == Some(gateway_name)
                 || transfer.destination_name == gateway_name

@@ -4,6 +4,7 @@ mod commands;
 mod destination;
 mod names;
 mod reports;
+mod source;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -43,6 +44,7 @@ impl StateMachine {
     pub(super) fn revoke_writers(&self, volume: &mut VolumeEntry, state: ClaimState) {
         volume.attachments.clear();
         volume.transfer = None;
+        volume.migration_sources.clear();
         self.mark_claims_stale(volume, state, |_| true);
     }
 

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use qblock_protocol::{AttachmentId, Claim, ClaimId, Holder};
+use qblock_protocol::message::control::Connections;
+use qblock_protocol::{AttachmentId, Claim, ClaimId, Holder, MigrationSource, VolumeEntry};
 use serde::{Deserialize, Serialize};
+
+use super::find_head_claim;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ClientStatus {
@@ -21,6 +24,10 @@ pub(crate) struct Survey {
     pub attachments: BTreeMap<(AttachmentId, String), ClientStatus>,
     /// The volume's holder, if it is silent.
     pub silent_holder: Option<Holder>,
+    /// The replies of the sessions that were asked for a guest of any identity.
+    pub sessions: BTreeMap<Holder, Connections>,
+    /// The gateways that were asked to confirm that they have reported all their claims, and have not.
+    pub unconfirmed_names: Vec<String>,
 }
 
 impl Survey {
@@ -30,5 +37,47 @@ impl Survey {
 
     pub fn get_attachment_status(&self, id: AttachmentId, gateway_name: &str) -> ClientStatus {
         self.attachments.get(&(id, gateway_name.into())).copied().unwrap_or(ClientStatus::Connected)
+    }
+
+    /// Returns the status of `attachment_id`, or else of the bare name, on a gateway.
+    pub fn get_guest_status(
+        &self,
+        volume: &VolumeEntry,
+        attachment_id: Option<AttachmentId>,
+        gateway_name: &str,
+    ) -> ClientStatus {
+        match attachment_id {
+            Some(id) => self.get_attachment_status(id, gateway_name),
+            None => find_head_claim(volume, gateway_name)
+                .map_or(ClientStatus::Disconnected, |claim| self.get_claim_status(claim)),
+        }
+    }
+
+    /// Returns the gateway's session that has a connection of `attachment_id`, or else of the bare name.
+    pub fn find_guest_session_id(
+        &self,
+        volume: &VolumeEntry,
+        attachment_id: Option<AttachmentId>,
+        gateway_name: &str,
+    ) -> Option<u64> {
+        let Some(attachment_id) = attachment_id else {
+            let claim = find_head_claim(volume, gateway_name)?;
+            let is_connected = self.get_claim_status(claim) == ClientStatus::Connected;
+            return is_connected.then_some(claim.owner.session_id);
+        };
+        let (session, _) = self.sessions.iter().find(|(session, connections)| {
+            session.name == gateway_name && connections.attachment_ids.contains(&attachment_id)
+        })?;
+        Some(session.session_id)
+    }
+
+    /// Returns whether the session that had the guest's connection has replied that it has none.
+    pub fn has_guest_ended(&self, volume: &VolumeEntry, source: &MigrationSource) -> bool {
+        let reply = source.get_session().and_then(|session| self.sessions.get(&session));
+        reply.is_some_and(|connections| match source.attachment_id {
+            Some(attachment_id) => !connections.attachment_ids.contains(&attachment_id),
+            None => find_head_claim(volume, &source.gateway_name)
+                .is_none_or(|claim| !connections.claim_ids.contains(&claim.claim_id)),
+        })
     }
 }

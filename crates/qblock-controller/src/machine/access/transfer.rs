@@ -1,17 +1,18 @@
 //! Hand-overs for live migrations (W6).
 
-use std::collections::BTreeSet;
-
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{
     Claim, ClaimId, ClaimState, ClientHistory, Holder, Transfer, VolumeEntry, guard,
 };
 use shell_words::quote;
 
-use super::writer::has_outdated_client;
+use super::source::{
+    check_no_stale_claim, check_only_guest, check_source, find_attachment_id, is_repeatable,
+    select_source,
+};
 use super::{ClientStatus, Survey, check_unattached, find_head_claim, set_claim_state};
 use crate::machine::catalog::check_complete;
-use crate::machine::{CommandResult, StateMachine};
+use crate::machine::{CommandResult, Output, StateMachine};
 use crate::validation::ensure_argument;
 
 impl StateMachine {
@@ -25,26 +26,65 @@ impl StateMachine {
         check_complete(&volume)?;
         if volume.is_multi_attach && volume.attachments.is_empty() {
             // Every gateway may write.
+            if source_name.is_none() {
+                check_no_stale_claim(&volume, survey)?;
+            }
             return Ok(self.publish_access_change(volume, None));
         }
-        let source_name = match source_name {
-            Some(name) => Some(check_source(&volume, name)?),
-            None => select_source(&volume, &destination_name, survey)?,
+        let pending = volume.transfer.clone();
+        let is_implicit = source_name.is_none();
+        let source_name = match (source_name, volume.find_transfer_to(&destination_name)) {
+            (Some(name), _) => Some(check_source(&volume, name)?),
+            (None, Some(repeated)) if is_repeatable(&volume, repeated) => {
+                repeated.source_name.clone()
+            }
+            (None, _) => select_source(&volume, &destination_name, survey)?,
         };
         let is_withdrawal = source_name.as_ref() == Some(&destination_name);
         if !is_withdrawal {
             check_destination(&volume, source_name.as_deref(), &destination_name)?;
         }
+        if is_implicit && !(is_withdrawal && pending.is_some()) {
+            check_only_guest(&volume, source_name.as_ref(), Some(&destination_name), survey)?;
+        }
+        // An operator's transfer does not expire.
+        volume.transfer.iter_mut().for_each(|transfer| transfer.awaits_connection = false);
+        Ok(match self.replace_transfer(&mut volume, source_name, destination_name, survey) {
+            Some(obstacle) => obstacle,
+            None => self.publish_access_change(volume, None),
+        })
+    }
+
+    /// Starts a checked transfer, or withdraws the pending one if both names are equal. Returns the
+    /// obstacle if the holder must act first, and `volume` is then unchanged.
+    pub(super) fn replace_transfer(
+        &mut self,
+        volume: &mut VolumeEntry,
+        source_name: Option<String>,
+        destination_name: String,
+        survey: &Survey,
+    ) -> Option<Output> {
+        // A new revision would make the destination's connection outdated (W7).
+        if let Some(pending) = volume.find_transfer_to(&destination_name)
+            && pending.source_name == source_name
+            && (!volume.attachments.is_empty()
+                || find_head_claim(volume, &destination_name)
+                    .is_some_and(|claim| claim.revision >= pending.revision))
+            && guard!("W6.repetition-keeps-revision")
+        {
+            return None;
+        }
+        let is_withdrawal = source_name.as_ref() == Some(&destination_name);
         if source_name.as_ref().is_some_and(|name| volume.find_transfer_to(name).is_some()) {
             // The guest has migrated, and not written since.
-            if let Some(obstacle) = survey.find_responsive_holder(&volume) {
-                return Ok(obstacle);
+            if let Some(obstacle) = survey.find_responsive_holder(volume) {
+                return Some(obstacle);
             }
             let is_fenced = volume.holder.is_some();
             if is_fenced {
-                self.raise_attach_epoch(&mut volume);
+                self.raise_attach_epoch(volume);
             }
-            complete_transfer(&mut volume, survey, is_fenced);
+            complete_transfer(volume, survey, is_fenced);
         }
         // The clients of an abandoned destination are not the guest. Unlike a displaced claim, a standby
         // one does not refuse the next attempt.
@@ -52,31 +92,42 @@ impl StateMachine {
             && guard!("W6.abandoned-destination-is-standby")
             && abandoned_name != destination_name
             && volume.attachments.is_empty()
-            && let Some(claim) = find_head_claim_mut(&mut volume, &abandoned_name)
+            && let Some(claim) = find_head_claim_mut(volume, &abandoned_name)
             && claim.state == ClaimState::Reader
         {
             claim.state = ClaimState::Standby;
         }
+        let attachment_id = find_attachment_id(volume, source_name.as_ref());
+        volume.migration_sources.retain(|source| {
+            source.attachment_id != attachment_id
+                || (source.gateway_name != destination_name
+                    && Some(&source.gateway_name) != source_name.as_ref())
+        });
         if !is_withdrawal {
             let revision = self.state.get_next_revision();
             if volume.attachments.is_empty()
-                && let Some(claim) = find_head_claim_mut(&mut volume, &destination_name)
+                && let Some(claim) = find_head_claim_mut(volume, &destination_name)
                 && claim.state == ClaimState::Standby
             {
                 (claim.state, claim.revision) = (ClaimState::Reader, revision);
             }
-            volume.transfer = Some(Transfer { source_name, destination_name, revision });
+            volume.transfer = Some(Transfer {
+                source_name,
+                destination_name,
+                revision,
+                awaits_connection: false,
+            });
         }
         volume.unfinished_transfer =
             volume.transfer.clone().filter(|_| volume.attachments.is_empty());
-        Ok(self.publish_access_change(volume, None))
+        None
     }
 }
 
 /// Gives the volume to the destination of the pending transfer. `is_fenced` tells whether the source's
 /// attach epoch ends uncleanly.
 pub(super) fn complete_transfer(volume: &mut VolumeEntry, survey: &Survey, is_fenced: bool) {
-    let Transfer { source_name, destination_name, revision } =
+    let Transfer { source_name, destination_name, revision, .. } =
         volume.transfer.take().expect("the caller has found the transfer");
     volume.unfinished_transfer = None;
     let mut attachments = volume.attachments.iter_mut();
@@ -101,7 +152,7 @@ pub(super) fn complete_transfer(volume: &mut VolumeEntry, survey: &Survey, is_fe
 /// A guest that has become stale on a transfer's source can still migrate. The destination therefore gets a
 /// claim in the same state, unless it has one. Its gateway adopts that as lost.
 pub(super) fn mark_destination_stale(volume: &mut VolumeEntry) {
-    let Some(Transfer { source_name, destination_name, revision }) =
+    let Some(Transfer { source_name, destination_name, revision, .. }) =
         volume.unfinished_transfer.clone()
     else {
         return;
@@ -136,75 +187,8 @@ fn find_head_claim_mut<'a>(volume: &'a mut VolumeEntry, name: &str) -> Option<&'
     volume.claims.iter_mut().find(|claim| claim.is_head() && claim.owner.name == name)
 }
 
-/// Lists the gateways from which a transfer can start.
-fn list_source_names(volume: &VolumeEntry) -> BTreeSet<&String> {
-    let transfer_names: BTreeSet<_> = (volume.transfer.iter())
-        .flat_map(|transfer| transfer.source_name.iter().chain([&transfer.destination_name]))
-        .collect();
-    if !volume.attachments.is_empty() {
-        // An entry has one transfer, so another ID of a multi-attach volume waits for its end.
-        return match volume.transfer {
-            Some(_) => transfer_names,
-            None => volume.attachments.iter().map(|it| &it.gateway_name).collect(),
-        };
-    }
-    let active_claims = || {
-        volume.claims.iter().filter(|claim| {
-            claim.is_writable() && claim.state.is_active() && !has_outdated_client(volume, claim)
-        })
-    };
-    let names: BTreeSet<_> = active_claims()
-        .filter(|claim| {
-            claim.state == ClaimState::Writer || transfer_names.contains(&claim.owner.name)
-        })
-        .map(|claim| &claim.owner.name)
-        .collect();
-    match names.is_empty() || !guard!("W6.source-is-writer") {
-        true => active_claims().map(|claim| &claim.owner.name).collect(),
-        false => names,
-    }
-}
-
-fn check_source(volume: &VolumeEntry, source_name: String) -> Result<String, ControlError> {
-    let source_names = list_source_names(volume);
-    if source_names.contains(&source_name) {
-        return Ok(source_name);
-    }
-    let (name, source_names) = (volume.name.clone(), source_names.into_iter().cloned().collect());
-    Err(ControlError::InvalidSource { name, gateway_name: source_name, source_names })
-}
-
-/// Returns the only gateway that can run the guest, `destination_name` for a withdrawal, or `None` if
-/// the volume is closed.
-fn select_source(
-    volume: &VolumeEntry,
-    destination_name: &String,
-    survey: &Survey,
-) -> Result<Option<String>, ControlError> {
-    let mut names = list_source_names(volume);
-    let pending_source = volume.transfer.as_ref().and_then(|it| it.source_name.as_ref());
-    let mut has_evidence = true;
-    // An ID has no claim that would end with the source's process.
-    if let Some(attachment) =
-        volume.attachments.iter().find(|it| pending_source == Some(&it.gateway_name))
-    {
-        let get_status = |name: &str| survey.get_attachment_status(attachment.attachment_id, name);
-        // An idle guest does not reconnect after its gateway's restart, so only a connection is evidence.
-        has_evidence = names.iter().any(|name| get_status(name) == ClientStatus::Connected);
-        names.retain(|name| !has_evidence || get_status(name) != ClientStatus::Disconnected);
-    }
-    if names.len() != 1 && has_evidence && pending_source == Some(destination_name) {
-        return Ok(Some(destination_name.clone()));
-    }
-    if names.len() > 1 {
-        let (name, source_names) = (volume.name.clone(), names.into_iter().cloned().collect());
-        return Err(ControlError::AmbiguousSource { name, source_names });
-    }
-    Ok(names.first().copied().cloned())
-}
-
 /// Fails unless the destination's first write can succeed, so that a migration stops before its start.
-fn check_destination(
+pub(super) fn check_destination(
     volume: &VolumeEntry,
     source_name: Option<&str>,
     destination_name: &String,

@@ -19,6 +19,7 @@ impl StateMachine {
             return self.unlock_former_name(name, survey);
         };
         let mut volume = restore_closed_claims(volume);
+        volume.migration_sources.clear();
         if volume.is_restricted() {
             self.lift_restrictions(&mut volume, true, survey);
         } else {
@@ -33,13 +34,16 @@ impl StateMachine {
         survey: &Survey,
     ) -> Output {
         let volumes = self.cluster().iter_volumes().filter(|volume| {
-            volume.permitted_gateways.is_some() || (ends_stale_claims && volume.is_restricted())
+            let can_have_stale_guest =
+                volume.is_restricted() || !volume.migration_sources.is_empty();
+            volume.permitted_gateways.is_some() || (ends_stale_claims && can_have_stale_guest)
         });
         let mut volumes: Vec<_> = volumes.map(|volume| VolumeEntry::clone(volume)).collect();
         let mut client_names = self.list_known_gateway_names();
         for volume in &mut volumes {
             client_names.append(&mut list_client_names(volume));
             self.lift_restrictions(volume, ends_stale_claims, survey);
+            volume.migration_sources.retain(|_| !ends_stale_claims);
         }
         self.state.publish_volumes(volumes);
         let mut table = self.cluster().gateways().value.clone();

@@ -1,5 +1,6 @@
 //! Each row has the steps of a scenario, and the state that they must reach.
 
+mod requested_transfers;
 mod scenario;
 
 use qblock_protocol::WriterId;
@@ -372,10 +373,7 @@ fn completes_transfer_by_further_transfer_from_its_destination() {
     assert_states(
         "open a; write a; transfer b; open b; ",
         &[
-            (
-                "transfer c !AmbiguousSource; transfer b !AmbiguousSource",
-                "a:writer b:reader a>b holder:a",
-            ),
+            ("transfer c !AmbiguousSource; transfer b", "a:writer b:reader a>b holder:a"),
             ("transfer b c", "a:standby b:reader b>c"),
             ("transfer b a", "a:reader b:reader b>a"),
             ("transfer b b", "a:standby b:reader"),
@@ -537,6 +535,11 @@ fn lets_writers_of_multi_attach_volume_take_turns() {
                 "id:b holder:b",
             ),
             ("attach a; attach b; open-id b; write b; force-detach b", "id:a"),
+            ("attach b; attach a; transfer a c; open-id c; detach c !VolumeOpen", "id:b id:a a>c"),
+            (
+                "attach b; attach a; transfer a c; force-detach c; open-id a; write a !Revoked",
+                "id:b",
+            ),
             (
                 "attach a; attach b; transfer c !AmbiguousSource; transfer a b !VolumeAttached",
                 "id:a id:b",

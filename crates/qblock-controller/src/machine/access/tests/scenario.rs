@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, AttachWriter, ClaimChange, ClaimStatus, ControlError, Detach,
-    ReportClaims, VolumeCommand,
+    AdminCommand, Administer, AttachWriter, ClaimChange, ClaimStatus, Connections, ControlError,
+    Detach, ReportClaims, VolumeCommand,
 };
 use qblock_protocol::{
     AttachEpoch, AttachmentId, ClaimId, ClientHistory, ExportTarget, Holder, Revision, Role,
@@ -143,6 +143,17 @@ impl Scenario {
                 let command = Command::MarkOverlappingClaims { volume_id, claim_ids };
                 return self.machine.apply_command(command).map(drop);
             }
+            // The leader's periodic check, before or after the destination's time has passed.
+            ["check" | "check-late"] => {
+                let volume = self.get_volume();
+                let command = Command::UpdateMigration {
+                    volume_id: volume.volume_id,
+                    transfer_revision: volume.transfer.map(|transfer| transfer.revision),
+                    is_overdue: words[0] == "check-late",
+                    survey: self.survey_clients(),
+                };
+                return self.machine.apply_command(command).map(drop);
+            }
             ["fence"] => return self.end_epoch(true),
             ["write", name] => return self.write_block(name),
             [action, name] => return self.run_client_step(action, name),
@@ -271,6 +282,15 @@ impl Scenario {
         };
         let claims = self.machine.cluster().iter_claims();
         survey.claims.extend(claims.map(|(_, it)| (it.claim_id, get_status(&it.owner.name))));
+        for (name, client) in self.clients.iter().filter(|(_, client)| !client.is_silent) {
+            let connections = client.is_connected.then(|| Connections {
+                claim_ids: Vec::from_iter(client.claim.as_ref().map(|claim| claim.claim_id)),
+                attachment_ids: Vec::from_iter(client.attachment_id),
+            });
+            survey.sessions.insert(client.to_holder(name), connections.unwrap_or_default());
+        }
+        let silent_clients = self.clients.iter().filter(|(_, client)| client.is_silent);
+        survey.unconfirmed_names.extend(silent_clients.map(|(name, _)| name.clone()));
         let Some(volume) = self.machine.cluster().find_volume("disk") else { return survey };
         let closed_claims = volume.closed_claims.iter();
         survey.claims.extend(closed_claims.map(|it| (it.claim_id, get_status(&it.owner.name))));

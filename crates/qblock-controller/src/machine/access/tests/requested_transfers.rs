@@ -1,0 +1,152 @@
+//! Transfers without a source, their expiry and their repetition (W6).
+
+use super::scenario::Scenario;
+use super::{assert_states, assert_states_of_volume};
+
+#[test]
+fn refuses_transfer_without_source_beside_stale_claim() {
+    for command in ["request-transfer c !stale guest", "transfer c !stale guest"] {
+        for (steps, expected) in [
+            ("silence a; open b; write b", "a:displaced b:writer holder:b"),
+            ("force-revert", "a:locked"),
+            ("force-delete; create", "a:displaced"),
+            ("force-detach; open b; write b", "a:locked b:writer holder:b"),
+        ] {
+            assert_states("open a; write a; ", &[(&format!("{steps}; {command}"), expected)]);
+        }
+        let steps = format!("open a; force-revert; {command}");
+        assert_states_of_volume(true, "", &[(&steps, "a:locked")]);
+    }
+    assert_states(
+        "open a; write a; lose a; open b; write b; ",
+        &[
+            ("request-transfer b !stale guest", "a:displaced b:writer holder:b"),
+            ("transfer b c; request-transfer c !stale guest", "a:displaced b:writer b>c holder:b"),
+            ("unlock; request-transfer c", "b:writer b>c holder:b"),
+        ],
+    );
+}
+
+#[test]
+fn refuses_transfer_without_source_beside_unreported_claim() {
+    assert_states(
+        "open-alone a; silence a; open b; write b; ",
+        &[
+            ("request-transfer c !do not reply; transfer c !do not reply", "b:writer holder:b"),
+            ("transfer b c", "b:writer b>c holder:b"),
+        ],
+    );
+}
+
+#[test]
+fn refuses_transfer_without_source_beside_second_guest_of_bare_name() {
+    assert_states(
+        "open a; write a; ",
+        &[
+            ("open b; request-transfer c", "a:writer b:reader a>c holder:a"),
+            (
+                "open b; negotiate-as-qemu b; request-transfer c !stale guest",
+                "a:writer b:reader holder:a",
+            ),
+            (
+                "transfer b; open b; write b; request-transfer c !stale guest",
+                "a:standby b:writer holder:b",
+            ),
+            ("request-transfer a !only", "a:writer holder:a"),
+            ("permit a; transfer a !ClientsUnknown", "a:writer holder:a"),
+            (
+                "request-transfer b; open b; lose b; decline-transfer b; request-transfer c",
+                "a:writer b:standby a>c holder:a",
+            ),
+        ],
+    );
+    assert_states("permit b; open a; ", &[("transfer a b !GatewayNotPermitted", "a:reader")]);
+}
+
+#[test]
+fn refuses_transfer_without_source_while_other_gateway_has_connection_of_id() {
+    assert_states(
+        "attach a; open-id a; write a; transfer a b; open-id b; write b; ",
+        &[
+            ("request-transfer c !stale guest; transfer c !stale guest", "id:b holder:b"),
+            ("request-transfer a !stale guest; request-transfer b !stale guest", "id:b holder:b"),
+            ("close a; request-transfer b !only", "id:b holder:b"),
+            ("close a; request-transfer c", "id:b b>c holder:b"),
+        ],
+    );
+}
+
+#[test]
+fn refuses_requested_transfer_until_former_source_has_ended() {
+    for (prefix, refused, admitted) in [
+        (
+            "attach a; open-id a; write a; request-transfer b; open-id b; write b; ",
+            "id:b holder:b",
+            "id:b b>c holder:b",
+        ),
+        (
+            "open a; write a; request-transfer b; open b; write b; ",
+            "a:standby b:writer holder:b",
+            "a:standby b:writer b>c holder:b",
+        ),
+    ] {
+        assert_states(
+            prefix,
+            &[
+                ("restart a; check; request-transfer c !stale guest", refused),
+                ("restart a; request-transfer a !stale guest", refused),
+                ("silence a; request-transfer c !stale guest", refused),
+                ("restart a; decline-transfer a; request-transfer c", admitted),
+                ("lose a; request-transfer c", admitted),
+                ("lose a; check; restart a; request-transfer c", admitted),
+                ("restart a; unlock; request-transfer c", &admitted.replace("a:standby ", "")),
+            ],
+        );
+    }
+}
+
+#[test]
+fn expires_requested_transfer_whose_destination_has_never_connected() {
+    assert_states(
+        "attach a; open-id a; write a; request-transfer b; ",
+        &[
+            ("check", "id:a a>b holder:a"),
+            ("check-late; open-id b; write b !OtherGateway", "id:a holder:a"),
+            ("open-id b; check; restart b; check-late", "id:a a>b holder:a"),
+            ("silence b; check-late", "id:a a>b holder:a"),
+            ("close a; check-late", "id:a a>b holder:a"),
+            ("transfer a b; request-transfer b; check-late", "id:a a>b holder:a"),
+        ],
+    );
+    assert_states(
+        "open a; write a; request-transfer b; check-late",
+        &[("", "a:writer holder:a"), ("; force-revert", "a:locked b:locked")],
+    );
+}
+
+#[test]
+fn redirects_requested_transfer_from_silent_destination_while_source_has_connection() {
+    assert_states(
+        "attach a; open-id a; write a; request-transfer b; open-id b; check; silence b; ",
+        &[
+            ("request-transfer c", "id:a a>c holder:a"),
+            ("close a; request-transfer c !AmbiguousSource", "id:a a>b holder:a"),
+        ],
+    );
+    assert_states(
+        "open a; write a; request-transfer b; open b; negotiate-as-qemu b; silence b; ",
+        &[("request-transfer c", "a:writer b:standby a>c holder:a")],
+    );
+}
+
+#[test]
+fn changes_nothing_for_repeated_transfer() {
+    for prefix in ["attach a; transfer b; open-id b", "open a; write a; transfer b; open b"] {
+        let expected = Scenario::run(false, prefix).get_volume();
+        for command in ["transfer b", "transfer a b"] {
+            let actual = Scenario::run(false, &format!("{prefix}; {command}")).get_volume();
+
+            assert_eq!(actual, expected, "prefix={prefix:?} command={command:?}");
+        }
+    }
+}
