@@ -21,6 +21,7 @@ use crate::handle::HandleState;
 use crate::read::Reader;
 use crate::started_requests::StartedRequests;
 use crate::volume_state::VolumeState;
+use crate::write::VolumeSpaceHistory;
 
 /// Cost of the started reads of one volume, and that of its started writes.
 const MAX_STARTED_BYTES: usize = 8 << 20;
@@ -106,6 +107,7 @@ pub(crate) struct VolumeAdmission {
     /// Makes the first read and the first write take turns at the limiter.
     limiter_lock: Mutex<()>,
     space_queue: SpaceQueue,
+    pub space_history: VolumeSpaceHistory,
 }
 
 /// Bounds the bytes of the writes that ask the nodes again for the space of new blocks.
@@ -160,9 +162,7 @@ impl VolumeAdmission {
     /// Lets later writes start while those of `stripe_index` wait for their refusal to become final.
     pub fn discount_writes(&self, stripe_index: StripeIndex) {
         let [_, lane] = &self.lanes;
-        if lane.waiting_count.get() > 0 {
-            lane.discount_requests(stripe_index);
-        }
+        lane.discount_requests(stripe_index);
     }
 
     /// Moves a refused write of `stripe_index` from the started writes to the queue for space, so that it
@@ -172,8 +172,7 @@ impl VolumeAdmission {
         stripe_index: StripeIndex,
         new_block_count: usize,
     ) -> OwnedSemaphorePermit {
-        let [_, lane] = &self.lanes;
-        lane.discount_requests(stripe_index);
+        self.discount_writes(stripe_index);
         let cost_bytes = MAX_STARTED_BYTES.min(new_block_count * BLOCK_BYTES) as u32;
         let permit = Arc::clone(&self.space_queue.0).acquire_many_owned(cost_bytes).await;
         permit.expect("the semaphore is never closed")
@@ -273,6 +272,9 @@ impl VolumeState {
         loop {
             if !lane.has_capacity() && cluster.has_outage() {
                 lane.started.borrow_mut().discount_blocked_requests(is_unavailable);
+            } else if !lane.has_capacity() && lane.started.borrow().has_blocked_request() {
+                // Requests that have started since then can wait for its block locks.
+                lane.started.borrow_mut().discount_blocked_requests(|_| false);
             }
             if lane.has_capacity() {
                 return;

@@ -15,6 +15,7 @@ pub(crate) struct StartedRequests {
     requests: BTreeMap<u64, StartedRequest>,
     last_request_id: u64,
     counted_bytes: usize,
+    blocked_count: usize,
 }
 
 struct StartedRequest {
@@ -26,6 +27,10 @@ struct StartedRequest {
 impl StartedRequests {
     pub fn counted_bytes(&self) -> usize {
         self.counted_bytes
+    }
+
+    pub fn has_blocked_request(&self) -> bool {
+        self.blocked_count > 0
     }
 
     /// Returns the request's identifier.
@@ -40,6 +45,7 @@ impl StartedRequests {
     pub fn remove_request(&mut self, request_id: u64) {
         let request = self.requests.remove(&request_id).expect("request_id has started");
         self.counted_bytes -= request.work_bytes.unwrap_or(0);
+        self.blocked_count -= usize::from(request.work_bytes.is_none());
     }
 
     /// Stops counting the requests for unavailable stripes, and those that share a stripe with an
@@ -49,6 +55,7 @@ impl StartedRequests {
         for StartedRequest { stripe_indexes, work_bytes } in self.requests.values_mut() {
             let is_blocked = |index| blocked_indexes.contains(&index) || is_unavailable(index);
             if work_bytes.is_none() || stripe_indexes.clone().any(is_blocked) {
+                self.blocked_count += usize::from(work_bytes.is_some());
                 self.counted_bytes -= work_bytes.take().unwrap_or(0);
                 blocked_indexes.extend(stripe_indexes.clone());
             }

@@ -14,6 +14,11 @@ pub const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 pub const REPETITION_TIMEOUT: Duration = Duration::from_millis(500);
 /// Time for which a write waits for space that no node expects to free.
 pub const MIN_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Age from which a node that is nearly full no longer has a new block wait for other writes or, in a
+/// full cluster, for anything else.
+pub const FULL_SPACE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Age from which a node no longer has a new block wait for reclamation in a nearly full cluster.
+pub const NEARLY_FULL_SPACE_TIMEOUT: Duration = Duration::from_secs(7);
 /// Time after which a node reports that it is full, although a write still waits for its space.
 pub const FAILING_WRITE_AGE: Duration = Duration::from_secs(15);
 /// Time within which a writer forwards the positions of a write's three votes. A member that has not
@@ -87,3 +92,10 @@ const _: () = assert!(is_ascending(&[SPACE_POLL_INTERVAL, MAX_RETRY_DELAY, REPET
 // A discard whose marks were lost frees its slots, and the status shows a full node, before `ENOSPC`.
 const _: () =
     assert!(is_ascending(&[PENDING_TIMEOUT, MIN_SPACE_TIMEOUT, FAILING_WRITE_AGE, SPACE_TIMEOUT]));
+// A client takes the refusal as final with which a node ends a wait.
+const _: () = assert!(is_ascending(&[
+    MIN_SPACE_TIMEOUT,
+    FULL_SPACE_TIMEOUT,
+    NEARLY_FULL_SPACE_TIMEOUT,
+    SPACE_TIMEOUT
+]));

@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::slice;
-use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_protocol::BLOCK_BYTES;
@@ -20,6 +19,7 @@ use super::pacing::{BlockLocks, split_into_parts};
 use super::plan::BlockWrite;
 use super::queue::Batch;
 use super::retry_loop::PlannedWrite;
+use super::space_retry::SpaceLimit;
 use super::third_member::CommittedWrite;
 use crate::admission::RequestCost;
 use crate::block_range::get_touched_indexes;
@@ -197,10 +197,15 @@ impl VolumeState {
         let mut edits =
             collect_edits(requests.iter().map(|request| (&request.range, request.data.as_ref())));
         let stamps: SmallVec<[_; 1]> = requests.iter().map(|request| &request.stamp).collect();
-        let space_timeout =
-            if has_waited { Duration::ZERO } else { self.context.config.space_timeout };
+        let limit = SpaceLimit {
+            has_waited,
+            // The attempts of a discard shrink its parts, so it needs its own time.
+            arrival_time: (requests.iter().filter(|request| request.data.is_some()))
+                .map(|request| request.stamp.arrival_time)
+                .max(),
+        };
         let parts = RefCell::default();
-        let write = self.apply_edits(&stamps, &edits, space_timeout, &parts, paced_locks).await?;
+        let write = self.apply_edits(&stamps, &edits, limit, &parts, paced_locks).await?;
         let block_indexes = parts.borrow_mut().take_deferred_indexes();
         if block_indexes.is_empty() {
             return Ok(write);
@@ -225,8 +230,7 @@ impl VolumeState {
             self.finish_write(write).await;
             let part = &edits[start..][..(edits.len() - start).min(parts.borrow().get_max_count())];
             write = loop {
-                let space_timeout = self.context.config.space_timeout;
-                match self.apply_edits(stamps, part, space_timeout, parts, None).await {
+                match self.apply_edits(stamps, part, SpaceLimit::default(), parts, None).await {
                     Err(VolumeError::OutOfSpace { .. }) => {}
                     result => break result?,
                 }
@@ -244,7 +248,7 @@ impl VolumeState {
         self: &Rc<Self>,
         stamps: &[&RequestStamp],
         edits: &[BlockEdit],
-        space_timeout: Duration,
+        space_limit: SpaceLimit,
         parts: &RefCell<DiscardParts>,
         paced_locks: Option<&BlockLocks>,
     ) -> Result<CommittedWrite, VolumeError> {
@@ -270,6 +274,6 @@ impl VolumeState {
             Ok(PlannedWrite { attachment, drain_guard: Some(drain_guard), stripes })
         };
         let must_complete = || !stamps.iter().all(|stamp| stamp.is_abandoned());
-        self.run_write(space_timeout, must_complete, paced_locks, plan_write).await
+        self.run_write(space_limit, must_complete, paced_locks, plan_write).await
     }
 }

@@ -19,6 +19,7 @@ use super::edit::collect_edits;
 use super::flow::split_stripes;
 use super::plan::{BlockWrite, StripeWrite};
 use super::retry_loop::PlannedWrite;
+use super::space_retry::SpaceLimit;
 use crate::VolumeError;
 use crate::attachment::Attachment;
 use crate::block_range::get_block_offset;
@@ -51,10 +52,8 @@ impl VolumeState {
             }
             Ok(PlannedWrite { attachment, drain_guard: None, stripes })
         };
-        self.finish_write(
-            self.run_write(self.context.config.space_timeout, || false, None, plan_write).await?,
-        )
-        .await;
+        self.finish_write(self.run_write(SpaceLimit::default(), || false, None, plan_write).await?)
+            .await;
         // A read without witnesses can have given up an earlier attempt's copy, under a ballot that a
         // restored voter has lost. Neither a copy that is found nor a new one need outrank it (R20).
         if guard!("R20.flatten") {

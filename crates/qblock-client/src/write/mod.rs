@@ -1,6 +1,6 @@
 //! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), the retry loop
-//! (`retry_loop`, `space_wait`, `outage`), reserving space (`credits`, `node_space`, `reserve`) and committing
-//! (`flow`, `pacing`, `round`, `voter_call`, `certification`, `commit`, `third_member`).
+//! (`retry_loop`, `space_retry`, `space_wait`, `space_history`, `outage`), reserving space (`credits`, `node_space`,
+//! `reserve`) and committing (`flow`, `pacing`, `round`, `voter_call`, `certification`, `commit`, `third_member`).
 
 mod batch;
 mod certification;
@@ -25,6 +25,8 @@ mod round;
 mod row_forecast;
 mod shared_stripes;
 mod slot_release;
+mod space_history;
+mod space_retry;
 mod space_wait;
 mod third_member;
 mod unchanged_blocks;
@@ -35,4 +37,5 @@ pub(crate) use batch::WriteRequest;
 pub(crate) use node_space::NodeSpaces;
 pub(crate) use pacing::SizeHistory;
 pub(crate) use queue::WriteQueue;
+pub(crate) use space_history::VolumeSpaceHistory;
 pub(crate) use version_cache::VersionCache;

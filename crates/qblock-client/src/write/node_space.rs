@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use super::credits::{CreditAccount, CreditUse, Fullness};
 use super::slot_release::SlotReleaser;
+use super::space_history::ClientSpaceHistory;
 use crate::ClientConfig;
 
 /// Bounds `NodeSpace::fences`. Forgetting one only stages the volume's next write.
@@ -28,6 +29,7 @@ pub(crate) struct NodeSpaces {
     cluster: Rc<Cluster>,
     session_id: u64,
     pub(super) releaser: Rc<SlotReleaser>,
+    pub(super) history: ClientSpaceHistory,
     min_credit_count: u32,
     return_interval: Duration,
     nodes: RefCell<FxHashMap<NodeId, NodeSpace>>,
@@ -52,6 +54,7 @@ impl NodeSpaces {
             releaser: SlotReleaser::new(Rc::clone(&cluster)),
             cluster,
             session_id,
+            history: ClientSpaceHistory::default(),
             min_credit_count: config.min_credit_count,
             return_interval: config.credit_return_interval,
             nodes: RefCell::default(),

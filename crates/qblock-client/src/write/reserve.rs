@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::credits::Fullness;
 use super::round::{Persistence, Round, Voter, VoterStatus};
 use super::space_wait::{Prospect, SpaceRefusal};
+use crate::context::ClientContext;
 
 /// Returns the slots that all of `rounds` take on `node_id`, if it holds the bases of the patches.
 pub(super) fn count_slot_demand(rounds: &[Round], node_id: NodeId) -> SlotDemand {
@@ -37,6 +38,28 @@ pub(super) fn count_row_demand(rounds: &[Round], node_id: NodeId) -> Option<RowD
         .filter(|block| !block.is_overwrite && block.proposal.record.kind == RecordKind::Tombstone)
         .count() as u32;
     (key_count > 0).then(|| RowDemand { first_key: rounds[0].blocks[0].proposal.key, key_count })
+}
+
+/// Returns the veto of an exhausted member. Without one, it asks the members that were left out.
+pub(super) async fn wait_for_expected_veto(rounds: &mut [Round]) -> Option<SpaceRefusal> {
+    let config = &rounds.iter().find(|round| round.expects_veto)?.context.config;
+    let reply_timeout = config.exhausted_member_timeout / 2;
+    let find_veto = |rounds: &[Round]| {
+        rounds.iter().filter_map(Round::find_space_refusal).filter(|it| it.is_veto).min()
+    };
+    let replies = poll_fn(|task_context| {
+        rounds.iter_mut().for_each(|round| _ = round.poll_calls(task_context));
+        let is_waiting = (rounds.iter())
+            .any(|round| round.expects_veto && round.voters.iter().any(Voter::is_waiting));
+        let is_hopeless = find_veto(rounds).is_some_and(|veto| veto.prospect == Prospect::None);
+        if is_waiting && !is_hopeless { Poll::Pending } else { Poll::Ready(()) }
+    });
+    timeout(reply_timeout, replies).await.ok();
+    let veto = find_veto(rounds);
+    if veto.is_none() {
+        rounds.iter_mut().for_each(Round::start_deferred_calls);
+    }
+    veto
 }
 
 /// Waits for the third members that may be full. A silent one counts as absent for later writes.
@@ -74,6 +97,13 @@ pub(super) async fn wait_for_space_checks(rounds: &mut [Round]) {
                 .for_each(|connection| round.context.spaces.handle_silence(connection));
             round.context.cluster.mark_node_slow(voter.member.node_id);
         }
+    }
+}
+
+impl Voter {
+    pub fn is_exhausted(&self, context: &ClientContext) -> bool {
+        self.get_fullness(context) == Fullness::Exhausted
+            && self.connection.as_ref().is_some_and(|connection| connection.is_ready())
     }
 }
 
@@ -121,9 +151,8 @@ impl Round {
         }
     }
 
-    fn is_exhausted(&self, voter: &Voter) -> bool {
-        voter.get_fullness(&self.context) == Fullness::Exhausted
-            && voter.connection.as_ref().is_some_and(|connection| connection.is_ready())
+    pub fn is_exhausted(&self, voter: &Voter) -> bool {
+        voter.is_exhausted(&self.context)
     }
 
     /// Returns the refusal with the worst prospect among those that keep a block from proceeding.
@@ -176,6 +205,7 @@ impl Round {
                 && !self.blocks[index].is_overwrite
                 && !matches!(shortage, Shortage::RowGrant { .. })
             {
+                refusal.is_veto = true;
                 veto = Some(veto.map_or(refusal, |other: SpaceRefusal| other.min(refusal)));
             }
         }

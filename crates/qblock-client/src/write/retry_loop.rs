@@ -1,29 +1,28 @@
 //! A write from its plan to its result, and the one loop that repeats it.
 
 use std::future::poll_fn;
-use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use qblock_protocol::message::block::{PollDiscardQueue, Shortage};
-use qblock_protocol::timeouts::{MAX_RETRY_DELAY, SPACE_POLL_INTERVAL};
-use qblock_protocol::{BlockKey, Member, NodeId, is_majority};
+use qblock_protocol::{BlockKey, Member, is_majority};
 use qblock_quorum::{Backoff, QuorumError, RetryDeadline};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, RwLockReadGuard};
+use tokio::sync::RwLockReadGuard;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use super::pacing::{BlockLocks, Pacer};
 use super::plan::StripeWrite;
 use super::reserve::{
-    count_new_blocks, count_row_demand, count_slot_demand, wait_for_space_checks,
+    count_new_blocks, count_row_demand, count_slot_demand, wait_for_expected_veto,
+    wait_for_space_checks,
 };
 use super::round::{Health, Persistence, Round};
 use super::slot_release::AttemptGuard;
-use super::space_wait::{Prospect, SpaceRefusal, SpaceWait};
+use super::space_retry::{RefusedWrite, SpaceLimit, SpaceRetry};
+use super::space_wait::Prospect;
 use super::third_member::CommittedWrite;
 use super::voter_call::StageRequest;
 use crate::attachment::Attachment;
@@ -45,8 +44,7 @@ pub(super) struct PlannedWrite<'a> {
 
 struct Write<'a> {
     volume: &'a Rc<VolumeState>,
-    /// Longest wait for space that no work in flight holds.
-    space_timeout: Duration,
+    space_limit: SpaceLimit,
     /// `None` while the write holds no reservation.
     attachment: Option<(Rc<Attachment>, Option<RwLockReadGuard<'a, ()>>, AttemptGuard<'a>)>,
     /// Once the write is admitted, `pacer` has the rounds that are not sent yet.
@@ -64,12 +62,7 @@ struct Retries {
     backoff: Backoff,
     /// The first failure since the latest refusal for space, plus the quorum timeout.
     deadline: Option<RetryDeadline>,
-    space_wait: SpaceWait,
-    /// The first refusal for space.
-    wait_start_time: Option<Instant>,
-    poll_lock: Option<(NodeId, OwnedMutexGuard<()>)>,
-    /// Set once the write has had its turn in the volume's queue for space.
-    space_permit: Option<OwnedSemaphorePermit>,
+    space: SpaceRetry,
     /// Whether the staging of the present attempt has stalled before.
     has_stalled: bool,
 }
@@ -83,14 +76,6 @@ enum Failure {
     /// The group epoch or the attach epoch has changed.
     Outdated(VolumeError),
     Final(VolumeError),
-}
-
-struct RefusedWrite {
-    refusal: SpaceRefusal,
-    first_key: BlockKey,
-    /// Touches each of the write's stripes.
-    range: Range<u64>,
-    new_block_count: usize,
 }
 
 impl From<VolumeError> for Failure {
@@ -114,7 +99,7 @@ impl VolumeState {
     /// consecutive parts, and unlocks the blocks of each when that has ended.
     pub(super) async fn run_write<'a>(
         self: &'a Rc<Self>,
-        space_timeout: Duration,
+        space_limit: SpaceLimit,
         must_complete: impl Fn() -> bool,
         paced_locks: Option<&'a BlockLocks>,
         plan_write: impl AsyncFn(bool) -> Result<PlannedWrite<'a>, VolumeError>,
@@ -122,7 +107,7 @@ impl VolumeState {
         let (attachment, rounds, pacer, retries) = Default::default();
         let mut write = Write {
             volume: self,
-            space_timeout,
+            space_limit,
             attachment,
             rounds,
             paced_locks,
@@ -154,7 +139,7 @@ impl<'a> Write<'a> {
         plan_write: &impl AsyncFn(bool) -> Result<PlannedWrite<'a>, VolumeError>,
     ) -> Result<(), Failure> {
         if self.attachment.is_none() {
-            let plan = plan_write(self.get_wait_start_time().is_some()).await?;
+            let plan = plan_write(self.has_space_refusal()).await?;
             self.start_attempt(plan)?;
         }
         if !self.is_admitted {
@@ -163,8 +148,8 @@ impl<'a> Write<'a> {
         self.collect_votes(Health::Waiting).await.map_err(Failure::Rounds)
     }
 
-    fn get_wait_start_time(&self) -> Option<Instant> {
-        self.retries.as_ref()?.wait_start_time
+    fn has_space_refusal(&self) -> bool {
+        self.retries.as_ref().is_some_and(|retries| retries.space.has_refusal())
     }
 
     fn start_attempt(&mut self, plan: PlannedWrite<'a>) -> Result<(), VolumeError> {
@@ -183,10 +168,7 @@ impl<'a> Write<'a> {
             self.start_accepts();
             return Ok(());
         }
-        // The stripes that fit must not take precedence while another one cannot succeed.
-        let retries =
-            self.retries.as_ref().filter(|retries| !retries.space_wait.is_failure_expected());
-        let wait_start_time = retries.and_then(|retries| retries.wait_start_time);
+        let wait_start_time = self.retries.as_ref().and_then(|it| it.space.get_precedence_time());
         let mut node_demands = FxHashMap::default();
         for index in 0..self.rounds.len() {
             let demands = self.rounds[index].group.members.map(|Member { node_id, .. }| {
@@ -216,7 +198,11 @@ impl<'a> Write<'a> {
 
     /// Admits the write once a majority has staged or persisted each block, and no third member objects.
     async fn finish_staging(&mut self) -> Result<(), Failure> {
-        let mut health = self.collect_votes(Health::Waiting).await.err();
+        let veto = wait_for_expected_veto(&mut self.rounds).await;
+        let mut health = match veto {
+            Some(_) => Some(Health::Failed),
+            None => self.collect_votes(Health::Waiting).await.err(),
+        };
         let is_persisting = |round: &Round| round.persistence == Persistence::Started;
         if health.is_none() && !self.rounds.iter().any(is_persisting) {
             wait_for_space_checks(&mut self.rounds).await;
@@ -225,8 +211,13 @@ impl<'a> Write<'a> {
                 health = self.collect_votes(Health::Waiting).await.err();
             }
         }
-        let refusal = self.rounds.iter().filter_map(Round::find_space_refusal).min();
+        let refusal =
+            veto.or_else(|| self.rounds.iter().filter_map(Round::find_space_refusal).min());
         let has_stalled = self.retries.as_ref().is_some_and(|retries| retries.has_stalled);
+        // No later reply overrides a veto, unless a majority is persisting the blocks.
+        let is_veto =
+            refusal.is_some_and(|it| it.is_veto) && !self.rounds.iter().any(is_persisting);
+        let is_hopeless = is_veto && refusal.is_some_and(|it| it.prospect == Prospect::None);
         let failure = match (health, refusal) {
             (None, None) => match self.volume.check_attachment(self.get_attachment()) {
                 Ok(()) => {
@@ -236,7 +227,7 @@ impl<'a> Write<'a> {
                 }
                 Err(error) => error.into(),
             },
-            (Some(Health::Stalled), _) if !has_stalled => {
+            (Some(Health::Stalled), _) if !has_stalled && !is_hopeless => {
                 return Err(Failure::Rounds(Health::Stalled));
             }
             (Some(_), _) if !self.rounds.iter().all(Round::is_current) => {
@@ -244,16 +235,16 @@ impl<'a> Write<'a> {
             }
             // A slow member may yet reply. But writes that wait for each other's space must release it.
             (Some(Health::Stalled), refusal)
-                if refusal.is_none_or(|refusal| refusal.prospect != Prospect::WorkInFlight) =>
+                if !is_veto && refusal.is_none_or(|it| it.prospect != Prospect::WorkInFlight) =>
             {
                 return Err(Failure::Rounds(Health::Stalled));
             }
             (_, Some(refusal)) => {
                 self.report_error();
-                let key = self.rounds[0].blocks[0].proposal.key;
-                if refusal.prospect == Prospect::None {
-                    self.volume.admission.discount_writes(key.block_index.to_stripe_index());
+                if is_veto {
+                    self.volume.context.spaces.history.record_veto();
                 }
+                let key = self.rounds[0].blocks[0].proposal.key;
                 let last_key = self.rounds[self.rounds.len() - 1].blocks[0].proposal.key;
                 let get_offset = |key: BlockKey| get_block_offset(key.block_index);
                 Failure::Space(RefusedWrite {
@@ -346,19 +337,21 @@ impl<'a> Write<'a> {
     async fn prepare_retry(&mut self, failure: Failure) -> Result<(), VolumeError> {
         let context = &self.volume.context;
         let retries =
-            self.retries.get_or_insert_with(|| Box::new(Retries::new(context, self.space_timeout)));
+            self.retries.get_or_insert_with(|| Box::new(Retries::new(context, self.space_limit)));
         retries.has_stalled = matches!(failure, Failure::Rounds(_));
         if let Failure::Space(write) = failure {
-            retries.wait_for_space(self.volume, &write).await?;
+            retries.deadline = None;
+            let delay = retries.backoff.next_delay();
+            retries.space.wait_for_space(self.volume, &write, delay).await?;
             let range = write.range;
-            // The next plan reads, which would hold `poll_lock` for a quorum timeout of its own.
+            // The next plan reads, which would hold the poll lock for a quorum timeout of its own.
             if self.volume.is_range_unavailable(&range) {
-                retries.poll_lock = None;
+                retries.space.release_poll_lock();
                 self.volume.wait_for_quorums(&range, retries.start_time).await?;
             }
             return Ok(());
         }
-        retries.poll_lock = None;
+        retries.space.release_poll_lock();
         let create_deadline = || RetryDeadline::new(context.compute_deadline());
         let is_expired = retries.deadline.get_or_insert_with(create_deadline).check_expiry();
         match failure {
@@ -460,85 +453,14 @@ fn is_fence_on_majority(round: &Round) -> bool {
     is_majority(connections.filter(|it| round.context.spaces.has_fence(it, round.header)))
 }
 
-/// Returns once the discard has precedence on `node_id`, or that node fails to reply. Each of the
-/// others has its own timeout.
-async fn wait_for_other_discards(context: &ClientContext, node_id: NodeId, first_key: BlockKey) {
-    while let Ok(false) = context.cluster.call_node(node_id, &PollDiscardQueue { first_key }).await
-    {
-        sleep(MAX_RETRY_DELAY).await;
-    }
-}
-
 impl Retries {
-    fn new(context: &ClientContext, space_timeout: Duration) -> Self {
+    fn new(context: &ClientContext, space_limit: SpaceLimit) -> Self {
         Self {
             start_time: Instant::now(),
             backoff: context.create_backoff(context.compute_deadline()),
             deadline: None,
-            space_wait: SpaceWait::new(space_timeout),
-            wait_start_time: None,
-            poll_lock: None,
-            space_permit: None,
+            space: SpaceRetry::new(context, space_limit),
             has_stalled: false,
         }
-    }
-
-    async fn wait_for_space(
-        &mut self,
-        volume: &VolumeState,
-        &RefusedWrite { refusal, first_key, new_block_count, .. }: &RefusedWrite,
-    ) -> Result<(), VolumeError> {
-        let (context, SpaceRefusal { prospect, node_id, shortage, .. }) =
-            (&volume.context, refusal);
-        self.space_wait.record_progress(refusal);
-        self.deadline = None;
-        // Only the plans after the first refusal recognize every overwrite.
-        let is_plan_exact = self.wait_start_time.is_some();
-        self.wait_start_time.get_or_insert_with(Instant::now);
-        let has_new_block = new_block_count > 0;
-        if has_new_block
-            && is_plan_exact
-            && prospect != Prospect::None
-            && self.space_permit.is_none()
-        {
-            self.poll_lock = None;
-            let (stripe_index, start_time) =
-                (first_key.block_index.to_stripe_index(), Instant::now());
-            let permit = volume.admission.enter_space_queue(stripe_index, new_block_count).await;
-            self.space_permit = Some(permit);
-            self.space_wait.exclude_time(start_time.elapsed());
-        }
-        let is_queued = shortage == Shortage::OtherDiscards;
-        let is_in_flight = prospect == Prospect::WorkInFlight && !is_queued;
-        self.poll_lock.take_if(|(locked_id, _)| !is_in_flight || *locked_id != node_id);
-        let mut delay = self.backoff.next_delay();
-        if is_queued {
-            let start_time = Instant::now();
-            wait_for_other_discards(context, node_id, first_key).await;
-            self.space_wait.exclude_time(start_time.elapsed());
-        } else if is_in_flight {
-            if self.poll_lock.is_none() && (is_plan_exact || !has_new_block) {
-                let start_time = Instant::now();
-                let lock = context.spaces.acquire_poll_lock(node_id, has_new_block).await;
-                self.poll_lock = Some((node_id, lock));
-                self.space_wait.exclude_time(start_time.elapsed());
-                delay = delay.saturating_sub(start_time.elapsed());
-            }
-            // The marks of this client's overwrites free their slots.
-            context.cluster.send_commit_marks();
-            delay = delay.min(SPACE_POLL_INTERVAL);
-        }
-        if !self.space_wait.handle_refusal(prospect, Instant::now()) {
-            let node_name = context.cluster.state().get_node(node_id).map(|node| node.name.clone());
-            return Err(VolumeError::OutOfSpace {
-                node_name: node_name.unwrap_or_default(),
-                shortage,
-            });
-        }
-        context.counters.borrow_mut().space_wait_count += 1;
-        if !delay.is_zero() {
-            sleep(delay).await;
-        }
-        Ok(())
     }
 }

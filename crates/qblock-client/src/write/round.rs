@@ -7,7 +7,7 @@ use std::task::Context;
 use qblock_protocol::message::block::{
     AcceptMode, Admission, BlockError, Shortage, VoteError, VoteHeader, WriteReply,
 };
-use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, is_majority};
+use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, guard, is_majority};
 use qblock_quorum::{
     CallError, NodeConnection, QuorumError, VoteCondition, VoteSubscription, Votes,
 };
@@ -38,6 +38,9 @@ pub(super) struct Round {
     /// Whether an earlier round has sent accepts, so that R2 has admitted the write.
     pub is_retry: bool,
     is_two_phase: bool,
+    /// Whether only the exhausted members are asked so far, so that a write which they refuse takes no
+    /// slots from other writes.
+    pub expects_veto: bool,
     /// The blocks that need space, and whose base a member may lack.
     pub unconfirmed_mask: BlockMask,
     pub persistence: Persistence,
@@ -206,7 +209,15 @@ impl Round {
         let needs_credit =
             |block: &&BlockWrite| block.needs_space() && !(relies_on_bases && block.is_patch());
         let credit_count = blocks.iter().filter(needs_credit).count();
-        voters.iter_mut().for_each(|voter| voter.spend_credits(context, credit_count));
+        let expects_veto = !is_retry
+            && context.spaces.history.has_recent_veto()
+            && blocks.iter().any(|block| block.is_whole_block() && !block.is_overwrite)
+            && voters.iter().any(|voter| voter.is_exhausted(context))
+            && guard!("space.ask-exhausted-member-first");
+        for voter in &mut voters {
+            voter.spend_credits(context, if expects_veto { 0 } else { credit_count });
+            voter.credit_use.is_covered &= !expects_veto;
+        }
         let unconfirmed_mask = (blocks.iter().enumerate())
             .filter(|(_, block)| block.needs_space() && !is_base_confirmed(block))
             .fold(0, |mask, (index, _)| mask | 1 << index);
@@ -223,6 +234,7 @@ impl Round {
             stage: None,
             is_retry,
             is_two_phase: false,
+            expects_veto,
             unconfirmed_mask,
             persistence: Persistence::Skipped,
             late_voter_mask: None,
@@ -299,7 +311,19 @@ impl Round {
     pub fn start_calls(&mut self) {
         for voter_index in 0..self.voters.len() {
             let voter = &self.voters[voter_index];
-            if !(voter.is_waiting() && voter.request_kind == RequestKind::Persist) {
+            if !(voter.is_waiting() && voter.request_kind == RequestKind::Persist)
+                && (!self.expects_veto || self.is_exhausted(voter))
+            {
+                self.start_call(voter_index);
+            }
+        }
+    }
+
+    /// Asks the members that `expects_veto` has left out.
+    pub fn start_deferred_calls(&mut self) {
+        self.expects_veto = false;
+        for voter_index in 0..self.voters.len() {
+            if matches!(self.voters[voter_index].status, VoterStatus::Idle) {
                 self.start_call(voter_index);
             }
         }

@@ -27,6 +27,8 @@ pub(super) struct SpaceRefusal {
     pub shortage: Shortage,
     /// For an overwrite, a total of the node that rises as the earlier ones complete.
     pub freed_slot_total: u64,
+    /// Whether it refuses the write whatever the other members reply.
+    pub is_veto: bool,
 }
 
 impl SpaceRefusal {
@@ -42,7 +44,15 @@ impl SpaceRefusal {
             Shortage::RowGrant { grantor_id, .. } => grantor_id,
             _ => node_id,
         };
-        Self { prospect, node_id, shortage, freed_slot_total: 0 }
+        Self { prospect, node_id, shortage, freed_slot_total: 0, is_veto: false }
+    }
+
+    /// Returns whether the node lacks space of its own, and neither a grant nor a buffer.
+    pub fn is_node_full(&self) -> bool {
+        matches!(
+            self.shortage,
+            Shortage::Slots { .. } | Shortage::Rows { .. } | Shortage::InFlight { .. }
+        )
     }
 }
 
@@ -77,6 +87,20 @@ impl SpaceWait {
     /// Returns whether the latest refusal had no prospect.
     pub fn is_failure_expected(&self) -> bool {
         self.start_times[Prospect::None as usize].is_some()
+    }
+
+    /// Returns the prospect of the latest refusal.
+    pub fn get_latest_prospect(&self) -> Prospect {
+        match self.start_times {
+            [None, None, Some(_)] => Prospect::WorkInFlight,
+            [None, Some(_), _] => Prospect::Reclamation,
+            _ => Prospect::None,
+        }
+    }
+
+    /// Returns the time for which a write waits without a prospect.
+    pub fn get_min_timeout(&self) -> Duration {
+        self.timeouts[Prospect::None as usize]
     }
 
     /// Restarts the timeouts if one of the overwrites that hold the space has completed.

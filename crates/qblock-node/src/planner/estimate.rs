@@ -1,12 +1,19 @@
 //! Estimates how much space relocation will free on a full node.
 
+use std::time::Duration;
+
 use qblock_protocol::message::change::ChangeReason;
+use qblock_protocol::timeouts::{FULL_SPACE_TIMEOUT, NEARLY_FULL_SPACE_TIMEOUT};
 use qblock_protocol::{FailureDomains, ReplicaSetChange};
 
 use super::demand::Pressure;
 use super::plan::{BlockedReasons, Planner};
 use super::receivers::BlockedReason;
 use super::view::NodeView;
+
+/// From each of these fractions of the cluster's write limits on, the longest wait for reclamation.
+const RECLAMATION_TIMEOUTS: [(f64, Duration); 2] =
+    [(0.975, FULL_SPACE_TIMEOUT), (0.9, NEARLY_FULL_SPACE_TIMEOUT)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ReclamationEstimate {
@@ -50,6 +57,21 @@ impl Planner {
         } else {
             Some(ReclamationEstimate::None)
         }
+    }
+
+    /// Returns the time for which a new block may wait for reclamation, unless the cluster has ample
+    /// space. In a busy cluster that is nearly full, some move is always in progress, and frees little.
+    pub(super) fn select_reclamation_timeout(&self, view: &NodeView<'_>) -> Option<Duration> {
+        let (write_limit, reserved_fraction) = (self.candidates.receivers.as_ref()).map_or_else(
+            || (view.queries.compute_write_limit(view.space.capacity_slots), 0.0),
+            |receivers| (receivers.mean_write_limit, receivers.reserved_fraction),
+        );
+        let missing_fraction =
+            f64::from(view.space.missing_copy_slots) / f64::from(view.space.capacity_slots.max(1));
+        let fill =
+            view.observations.cluster_space?.mean_fill - reserved_fraction + missing_fraction;
+        let mut timeouts = RECLAMATION_TIMEOUTS.into_iter();
+        timeouts.find(|(fraction, _)| fill >= fraction * write_limit).map(|(_, timeout)| timeout)
     }
 
     /// A receiver without free space does not count, because it may only be confirming its rows.

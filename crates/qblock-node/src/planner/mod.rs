@@ -46,7 +46,7 @@ use crate::release::release_groups;
 use crate::replica::Replica;
 use crate::rows::Rows;
 
-/// Shortest time between two wake-ups by refused writes.
+/// Shortest time between two wake-ups of the purger by refused writes.
 const REFUSAL_WAKEUP_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Planning {
@@ -55,7 +55,11 @@ pub(crate) struct Planning {
     purger: Rc<Purger>,
     observations: RefCell<Observations>,
     is_topology_changed: Cell<bool>,
-    /// These two are from the latest plan.
+    /// The time at which a refusal last woke the planner.
+    wakeup_time: Cell<Option<Instant>>,
+    /// These are from the latest plan.
+    reclamation_timeout: Cell<Option<Duration>>,
+    fetch_interval: Cell<Duration>,
     estimate: Cell<Option<(ReclamationEstimate, Instant)>>,
     backlog: RefCell<Backlog>,
 }
@@ -68,6 +72,9 @@ impl Planning {
             purger,
             observations: RefCell::default(),
             is_topology_changed: Cell::default(),
+            wakeup_time: Cell::default(),
+            reclamation_timeout: Cell::default(),
+            fetch_interval: Cell::default(),
             estimate: Cell::default(),
             backlog: RefCell::default(),
         })
@@ -99,8 +106,12 @@ impl Planning {
         let (events, now) = (&self.replica.events, Instant::now());
         let refusal_time = &mut self.observations.borrow_mut().refusal_time;
         if refusal_time.is_none_or(|time| now >= time + REFUSAL_WAKEUP_INTERVAL) {
-            *refusal_time = Some(now);
-            events.planning_needed.notify_one();
+            // A plan compares every replica set with every node.
+            let is_due = |time| now >= time + self.fetch_interval.get();
+            if refusal_time.replace(now).and(self.wakeup_time.get()).is_none_or(is_due) {
+                self.wakeup_time.set(Some(now));
+                events.planning_needed.notify_one();
+            }
             events.purge_needed.notify_one();
         }
         match self.estimate.get().filter(|&(_, expiry_time)| now < expiry_time) {
@@ -118,6 +129,11 @@ impl Planning {
             }
             _ => ReclamationEstimate::Possible,
         }
+    }
+
+    /// Returns the age from which a new block no longer waits for reclamation, if there is a limit.
+    pub fn get_reclamation_timeout(&self) -> Option<Duration> {
+        self.reclamation_timeout.get()
     }
 
     fn get_store_space(&self) -> StoreSpace {
@@ -146,6 +162,8 @@ impl Planning {
             }
             let plan = self.create_plan(&mut planner).await;
             self.estimate.set(plan.estimate);
+            self.reclamation_timeout.set(plan.reclamation_timeout);
+            self.fetch_interval.set(plan.fetch_interval);
             self.backlog.replace(plan.backlog);
             events.is_replacement_blocked.set(plan.is_replacement_blocked);
             for offer in plan.offers {

@@ -59,6 +59,9 @@ pub(super) struct Plan {
     pub offers: Vec<Offer>,
     /// The finding about a full node, and the end of its validity.
     pub estimate: Option<(ReclamationEstimate, Instant)>,
+    pub reclamation_timeout: Option<Duration>,
+    /// Time within which the planner learns nothing new of the receivers.
+    pub fetch_interval: Duration,
     /// Whether a member should be replaced, and no receiver or no controller is available.
     pub is_replacement_blocked: bool,
     pub is_receiver_busy: bool,
@@ -154,6 +157,8 @@ impl Planner {
         let plan = Plan {
             offers,
             estimate: estimate.map(|estimate| (estimate, view.now + fetch_interval * 2)),
+            reclamation_timeout: self.select_reclamation_timeout(view),
+            fetch_interval,
             is_replacement_blocked: self.is_replacement_blocked(&blocked_reasons),
             is_receiver_busy: blocked_reasons.values().any(|&reason| reason == BlockedReason::Busy),
             backlog: self.create_backlog(view, &demands, &blocked_reasons),

@@ -86,6 +86,9 @@ pub(super) fn add_shared_groups(
 pub(super) struct Receivers {
     receivers: Vec<Receiver>,
     mean_fill: f64,
+    /// The fill at which the cluster refuses new blocks, and the part of its fill that is only reserved.
+    pub mean_write_limit: f64,
+    pub reserved_fraction: f64,
     partners: Partners,
 }
 
@@ -257,6 +260,9 @@ impl Receivers {
         };
         let mean_fill = sum_bytes(|space| space.get_fill() * space.capacity_bytes as f64)
             / sum_bytes(|space| space.capacity_bytes as f64);
+        let capacity_bytes = sum_bytes(|space| space.capacity_bytes as f64).max(1.0);
+        let mean_write_limit = sum_bytes(|space| space.write_limit_bytes as f64) / capacity_bytes;
+        let reserved_fraction = sum_bytes(|space| space.reserved_bytes as f64) / capacity_bytes;
         let receivers = candidates.into_iter().map(|Candidate { member, space }| Receiver {
             member,
             space,
@@ -264,7 +270,13 @@ impl Receivers {
             busy_until: None,
             is_draining: false,
         });
-        Self { receivers: receivers.collect(), mean_fill, partners }
+        Self {
+            receivers: receivers.collect(),
+            mean_fill,
+            mean_write_limit,
+            reserved_fraction,
+            partners,
+        }
     }
 
     /// The controllers do not list a draining node, so its space is unknown.

@@ -36,19 +36,23 @@ pub(super) struct EarlierDemand {
     pub slots: SlotDemand,
     /// Whether new blocks wait for this node, and not only for other nodes.
     pub is_blocked: bool,
+    /// The part of `slots.new_count` that waits for this node's work in flight.
+    pub delayed_count: u32,
 }
 
 impl SpaceQueue {
     /// Returns the total demand of the writes that have precedence over one of `age`.
-    pub fn sum_earlier_demand(&self, age: Duration, now: Instant) -> EarlierDemand {
+    pub fn sum_earlier_demand(&mut self, age: Duration, now: Instant) -> EarlierDemand {
+        self.writes.retain(|_, write| write.is_repeated(now));
         let mut total = EarlierDemand::default();
-        for write in self.writes.values().filter(|write| write.is_repeated(now)) {
+        for write in self.writes.values() {
             let lead = write.age.saturating_add(now - write.stage_time).saturating_sub(age);
             if lead >= OVERWRITE_PRECEDENCE {
                 total.slots.overwrite_count += write.demand.slots.overwrite_count;
             }
             if lead >= NEW_BLOCK_PRECEDENCE {
                 total.slots.new_count += write.demand.slots.new_count;
+                total.delayed_count += write.demand.delayed_count;
                 total.is_blocked |= write.demand.is_blocked;
             }
         }
@@ -70,7 +74,6 @@ impl SpaceQueue {
         demand: EarlierDemand,
         now: Instant,
     ) {
-        self.writes.retain(|_, write| write.is_repeated(now));
         if self.writes.len() < MAX_WAITING_WRITES {
             self.writes.insert(key, WaitingWrite { stage_time: now, age, demand });
         }
@@ -101,8 +104,11 @@ mod tests {
         block_index: BlockIndex::ZERO,
         layer_id: LayerId::ZERO,
     };
-    const DEMAND: EarlierDemand =
-        EarlierDemand { slots: SlotDemand { new_count: 3, overwrite_count: 5 }, is_blocked: true };
+    const DEMAND: EarlierDemand = EarlierDemand {
+        slots: SlotDemand { new_count: 3, overwrite_count: 5 },
+        is_blocked: true,
+        delayed_count: 3,
+    };
 
     fn create_queue(now: Instant) -> SpaceQueue {
         let mut queue = SpaceQueue::default();
@@ -113,7 +119,7 @@ mod tests {
     #[test]
     fn defers_only_to_write_that_has_waited_much_longer() {
         let now = Instant::now();
-        let queue = create_queue(now);
+        let mut queue = create_queue(now);
 
         assert_eq!(queue.sum_earlier_demand(Duration::ZERO, now), DEMAND);
         let slots = queue.sum_earlier_demand(OVERWRITE_PRECEDENCE, now).slots;

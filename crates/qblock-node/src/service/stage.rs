@@ -1,5 +1,6 @@
 //! The handlers that reserve space before an accept: credits, and staging without them (R2).
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use qblock_protocol::message::block::{
     Release, ReleaseExpiredSlots, RowDemand, Shortage, SlotDemand, Stage, UpdateCredits, VoteError,
     VoteHeader, VoteResult, WriteReply,
 };
-use qblock_protocol::timeouts::FAILING_WRITE_AGE;
+use qblock_protocol::timeouts::{FAILING_WRITE_AGE, FULL_SPACE_TIMEOUT};
 use qblock_protocol::{
     BLOCKS_PER_STRIPE, BlockKey, Content, REPLICA_COUNT, Role, VolumeEntry, guard,
 };
@@ -34,6 +35,9 @@ use crate::voted_sequences::VoteScope;
 /// A discard with at most this many new keys on a node never defers to another one.
 const MAX_UNORDERED_KEYS: u32 = 2 * BLOCKS_PER_STRIPE as u32;
 
+/// A node is nearly full unless this fraction of its capacity remains after all waiting writes.
+const NEARLY_FULL_DIVISOR: u32 = 100;
+
 /// The parts of a [`Stage`] that apply to each of its blocks.
 struct StageContext<'a> {
     acceptor: &'a Acceptor,
@@ -42,6 +46,11 @@ struct StageContext<'a> {
     demand: SlotDemand,
     earlier: EarlierDemand,
     row_precedence: Result<(), BlockError>,
+    age: Duration,
+    /// Whether overwrites beyond their share would take the slots for which earlier new blocks wait.
+    are_overwrites_deferred: bool,
+    /// The refusal of the first new block that found no slot, which applies to the later ones.
+    new_block_refusal: Cell<Option<BlockError>>,
 }
 
 pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteResult<WriteReply> {
@@ -56,10 +65,26 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
             .committed_ballot
             .map(|ballot| acceptor.entries.apply_commit_mark(proposal.key, ballot));
     }
-    let earlier = acceptor.admission.space_queue.borrow().sum_earlier_demand(age, Instant::now());
+    let earlier =
+        acceptor.admission.space_queue.borrow_mut().sum_earlier_demand(age, Instant::now());
     let row_precedence = row_demand
         .map_or(Ok(()), |demand| check_row_precedence(acceptor, proposals[0].key, demand, age));
-    let context = StageContext { acceptor, header, volume, demand, earlier, row_precedence };
+    let new_block_refusal = Cell::default();
+    let are_overwrites_deferred = earlier.delayed_count > 0
+        && earlier.delayed_count > acceptor.store.count_available_slots(SpaceClass::NewBlock)
+        && acceptor.store.is_overwrite_share_used()
+        && guard!("space.overwrites-yield-to-new-blocks");
+    let context = StageContext {
+        acceptor,
+        header,
+        volume,
+        demand,
+        earlier,
+        row_precedence,
+        age,
+        are_overwrites_deferred,
+        new_block_refusal,
+    };
     let (mut results, mut slots) = (BlockResults::new(), SlotDemand::default());
     for proposal in &proposals {
         let (key, version) = (proposal.key, proposal.record.version);
@@ -146,20 +171,34 @@ fn record_wait(
     results: &[Result<(), BlockError>],
 ) {
     let (mut is_refused, mut is_blocked, mut is_hopeless) = (false, false, false);
+    let mut delayed_count = 0;
     for result in results {
-        if let Err(BlockError::OutOfSpace { is_reclamation_expected, is_repair_expected, .. }) =
-            result
+        if let Err(BlockError::OutOfSpace {
+            shortage,
+            is_reclamation_expected,
+            is_repair_expected,
+        }) = result
         {
+            if matches!(shortage, Shortage::InFlight { .. }) {
+                delayed_count = slots.new_count;
+            }
             is_refused = true;
             is_blocked |= slots.new_count > 0 && !is_repair_expected;
             is_hopeless |= !is_reclamation_expected;
         }
     }
     let mut queue = acceptor.admission.space_queue.borrow_mut();
-    if !guard!("space.ordered-waiting") || age.is_zero() || is_hopeless {
+    // Another node is likely to have refused such a write for good.
+    let is_overdue = !is_refused && slots.new_count > 0 && age >= FULL_SPACE_TIMEOUT;
+    if !guard!("space.ordered-waiting") || age.is_zero() || is_hopeless || is_overdue {
         queue.remove_write(first.key);
     } else {
-        queue.insert_write(first.key, age, EarlierDemand { slots, is_blocked }, Instant::now());
+        queue.insert_write(
+            first.key,
+            age,
+            EarlierDemand { slots, is_blocked, delayed_count },
+            Instant::now(),
+        );
     }
     if is_refused && slots.new_count > 0 && age >= FAILING_WRITE_AGE {
         acceptor.space.record_refusal();
@@ -200,19 +239,34 @@ impl StageContext<'_> {
     /// Leaves the last slots to the writes that have waited longer.
     async fn reserve_slot(&self, class: SpaceClass) -> Result<Reservation, BlockError> {
         let (acceptor, store) = (self.acceptor, &self.acceptor.store);
+        let is_new_block = class == SpaceClass::NewBlock;
+        if let Some(error) = self.new_block_refusal.get().filter(|_| is_new_block) {
+            return Err(error);
+        }
         let awaited_slots = match class {
             _ if class.is_overwrite() => self.earlier.slots.overwrite_count,
             SpaceClass::NewBlock => self.earlier.slots.new_count,
             _ => 0,
         };
-        let is_deferred =
-            awaited_slots > 0 && (1..=awaited_slots).contains(&store.count_available_slots(class));
+        let is_deferred = (class.is_overwrite() && self.are_overwrites_deferred)
+            || (awaited_slots > 0
+                && (1..=awaited_slots).contains(&store.count_available_slots(class)));
         if !is_deferred {
             match reserve_slot(store, class).await {
                 Err(WriteError::OutOfSpace { .. }) => {}
                 result => return result.map_err(|error| convert_write_error(acceptor, error)),
             }
         }
+        let error = self.create_slot_refusal(class);
+        if is_new_block {
+            self.new_block_refusal.set(Some(error));
+        }
+        Err(error)
+    }
+
+    /// Has a new block wait only for space that is being freed for it, and that no earlier write takes.
+    fn create_slot_refusal(&self, class: SpaceClass) -> BlockError {
+        let (acceptor, store) = (self.acceptor, &self.acceptor.store);
         let SlotDemand { new_count, overwrite_count } = self.demand;
         let needed_slots = match class {
             SpaceClass::NewBlock => new_count,
@@ -220,22 +274,45 @@ impl StageContext<'_> {
         };
         let (needed_slots, settled_slots) = (needed_slots.max(1), store.count_settled_slots(class));
         let withheld_slots = store.count_withheld_slots(SpaceClass::NewBlock);
-        let is_in_flight = guard!("stall.wait-for-work-in-flight") && needed_slots <= settled_slots;
+        let is_settled = guard!("stall.wait-for-work-in-flight") && needed_slots <= settled_slots;
         let is_withheld = needed_slots <= settled_slots + withheld_slots;
-        if is_withheld && !is_in_flight && guard!("stall.recall-borrowed-slots") {
+        if is_withheld && !is_settled && guard!("stall.recall-borrowed-slots") {
             acceptor.pending_limits.recall_borrowed_slots();
         }
+        let (usage, mut demanded_slots) = (store.get_usage(), needed_slots);
+        let mut is_nearly_full = false;
+        if class == SpaceClass::NewBlock && guard!("space.waiting-is-not-work-in-flight") {
+            // Relocations and repairs fill the slots that they have reserved.
+            let incoming_slots = store.count_incoming_slots();
+            demanded_slots =
+                needed_slots.saturating_add(self.earlier.slots.new_count + incoming_slots);
+            let margin_slots = (usage.capacity_slots / NEARLY_FULL_DIVISOR)
+                .max(acceptor.config.store.reserve_share_slots);
+            is_nearly_full = settled_slots.saturating_sub(demanded_slots) < margin_slots;
+        }
+        let timeout = (acceptor.planning.get_reclamation_timeout()).filter(|_| {
+            class == SpaceClass::NewBlock && guard!("space.limit-wait-for-reclamation")
+        });
+        is_nearly_full |= timeout == Some(FULL_SPACE_TIMEOUT);
+        // The last slots can pass from one reservation to the next without end.
+        let is_in_flight = is_settled
+            && demanded_slots <= settled_slots
+            && !(is_nearly_full && self.age >= FULL_SPACE_TIMEOUT);
         // A repair or replacement can end with fewer slots than are kept for it.
-        let kept_slots = withheld_slots + store.get_usage().missing_copy_slots;
-        let mut error = refuse_for_space(acceptor, needed_slots <= settled_slots + kept_slots);
-        if let BlockError::OutOfSpace { shortage, is_repair_expected, .. } = &mut error {
+        let kept_slots = withheld_slots + usage.missing_copy_slots;
+        let mut error = refuse_for_space(acceptor, demanded_slots <= settled_slots + kept_slots);
+        if let BlockError::OutOfSpace { shortage, is_reclamation_expected, is_repair_expected } =
+            &mut error
+        {
+            *is_reclamation_expected &=
+                !is_nearly_full || timeout.is_none_or(|timeout| self.age < timeout);
             if is_in_flight && matches!(shortage, Shortage::Slots { .. }) {
                 *shortage = Shortage::InFlight { needed_slots, settled_slots };
             }
             // The repair of a write that proceeds without this node would take freed space too.
             *is_repair_expected &= !self.earlier.is_blocked;
         }
-        Err(error)
+        error
     }
 }
 

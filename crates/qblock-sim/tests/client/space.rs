@@ -1,5 +1,7 @@
 //! Reservations, and writes on full nodes (R2).
 
+mod deadlines;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;

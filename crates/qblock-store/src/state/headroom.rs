@@ -24,6 +24,10 @@ impl State {
             .max(share_slots.min(free_slots))
     }
 
+    pub fn is_overwrite_share_used(&self) -> bool {
+        self.count_used_overwrite_share() == self.get_share_slots(self.get_capacity_slots())
+    }
+
     /// Returns the slots that admitted writes can take once new blocks are refused.
     pub fn count_admitted_write_reserve(&self) -> u32 {
         self.get_slot_limit(SpaceClass::AdmittedWrite).saturating_sub(

@@ -39,6 +39,18 @@ impl Store {
         self.engine.state().count_settled_slots(class)
     }
 
+    /// Returns the slots that are reserved for relocations, repairs and admitted writes.
+    pub fn count_incoming_slots(&self) -> u32 {
+        let write_slots = self.count_write_reservations();
+        let totals = &self.engine.state().space.totals;
+        totals.reserved_slots.get() - totals.layer_overwrite_slots.get() - write_slots
+    }
+
+    /// Returns whether a further overwrite would take a slot from the new blocks.
+    pub fn is_overwrite_share_used(&self) -> bool {
+        self.engine.state().is_overwrite_share_used()
+    }
+
     /// Returns the rows that keys without a payload can take, also from the free slots.
     pub fn count_obtainable_rows(&self) -> u32 {
         self.engine.state().count_obtainable_rows()
