@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use qblock_protocol::{QUORUM_SIZE, STRIPE_BYTES, StripeIndex};
+use qblock_protocol::message::block::BlockError;
+use qblock_protocol::{QUORUM_SIZE, STRIPE_BYTES, StripeIndex, is_majority};
 use qblock_quorum::QuorumError;
 use tokio::time::Instant;
 
-use super::round::{Round, VoterStatus};
+use super::round::{Round, Voter, VoterStatus};
 use crate::block_range::get_touched_indexes;
 use crate::volume_state::VolumeState;
 
@@ -15,6 +16,26 @@ fn iter_stripe_indexes(range: &Range<u64>) -> impl Iterator<Item = StripeIndex> 
 }
 
 impl Round {
+    /// Returns whether a majority answers, and the round has failed because a member or a reader has
+    /// resolved its blocks before the last accept arrived.
+    pub fn is_preempted(&self) -> bool {
+        let is_rejection = |result: &Result<(), _>| matches!(result, Err(BlockError::Rejected(_)));
+        // A call fails after this time unless the node makes progress.
+        let has_outlasted_timeout =
+            self.start_time.elapsed() > self.context.cluster.config().call_timeout;
+        let is_answering = |voter: &&Voter| match &voter.status {
+            VoterStatus::Replied(reply) => {
+                reply.results.iter().all(|result| result.is_ok() || is_rejection(result))
+            }
+            VoterStatus::Waiting(_) => {
+                has_outlasted_timeout && voter.connection.as_ref().is_some_and(|it| it.is_ready())
+            }
+            VoterStatus::Idle | VoterStatus::Failed(_) => false,
+        };
+        let has_rejected = |voter: &Voter| matches!(&voter.status, VoterStatus::Replied(reply) if reply.results.iter().any(is_rejection));
+        self.voters.iter().any(has_rejected) && is_majority(self.voters.iter().filter(is_answering))
+    }
+
     /// Reports whether the group has a quorum, if the replies show it. A refusal is a reply.
     pub fn report_availability(&self) {
         let (cluster, group_id) = (&self.context.cluster, self.header.group_id);

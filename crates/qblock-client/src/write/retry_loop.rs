@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use qblock_protocol::{BlockKey, Member, is_majority};
+use qblock_protocol::{BlockKey, Member, guard, is_majority};
 use qblock_quorum::{Backoff, QuorumError, RetryDeadline};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -122,6 +122,9 @@ impl VolumeState {
             };
             if write.is_admitted && must_complete() {
                 write.extend_deadline_for_space();
+            }
+            if write.is_admitted && guard!("stall.preemption-is-no-outage") {
+                write.extend_deadline_for_preemption();
             }
             // Boxed to keep the future of the common case small.
             if let Err(error) = Box::pin(write.prepare_retry(failure)).await {
@@ -330,6 +333,18 @@ impl<'a> Write<'a> {
             for key in rounds().map(|round| round.blocks[0].proposal.key) {
                 self.volume.admission.discount_writes(key.block_index.to_stripe_index());
             }
+        }
+    }
+
+    /// Only time without a quorum counts toward an I/O error. Under overload, the accepts of one round
+    /// can arrive further apart than the time after which a member resolves a pending record.
+    fn extend_deadline_for_preemption(&mut self) {
+        let failed_rounds = (self.rounds.iter())
+            .filter(|round| !round.is_complete() && round.get_health() >= Health::Failed);
+        if let Some(retries) = &mut self.retries
+            && failed_rounds.map(Round::is_preempted).min() == Some(true)
+        {
+            retries.deadline = None;
         }
     }
 

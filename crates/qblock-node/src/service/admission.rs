@@ -207,12 +207,17 @@ impl WriteAdmission {
     }
 
     /// A client relies on its credits until their connection ends (R2), so the node revokes them
-    /// by closing it.
+    /// by closing it. That fails all its calls. A client that keeps writing is only slow, and learns
+    /// of its credits and their expiry from the replies.
     fn expire_space(&self, is_revoked: impl Fn(&SessionSpace) -> bool, now: Instant) {
         let Replica { config, counters, .. } = &*self.replica;
         self.visit_sessions(|space| {
             self.expire_reservations(space, config.stage_timeout, config.credit_timeout, now);
-            if is_revoked(space) && !space.connection.is_closed() {
+            if is_revoked(space)
+                && !space.connection.is_closed()
+                && (space.credits.is_client_silent_for(config.credit_timeout, now)
+                    || !guard!("stall.keep-busy-connection"))
+            {
                 tracing::debug!(peer = ?space.connection.peer().name, "revoking idle credits");
                 space.connection.close();
                 counters.borrow_mut().credit_revocation_count += 1;

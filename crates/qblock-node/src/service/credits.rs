@@ -30,6 +30,8 @@ pub(super) struct Credits {
     spent: Reservation,
     /// Time since which `spent` has been neither empty nor used.
     spend_time: Instant,
+    /// Time of the latest request that has reported the client's totals.
+    update_time: Instant,
 }
 
 impl Credits {
@@ -43,6 +45,7 @@ impl Credits {
             recall_time: None,
             spent: Reservation::default(),
             spend_time: now,
+            update_time: now,
         }
     }
 
@@ -87,9 +90,14 @@ impl Credits {
         self.has_credits_older_than(duration, now) && now >= self.spend_time + duration
     }
 
+    pub fn is_client_silent_for(&self, duration: Duration, now: Instant) -> bool {
+        now >= self.update_time + duration
+    }
+
     /// Frees the slots of returned credits, and keeps those of other spent credits for
     /// [`Self::take_spent_slots`].
     pub fn handle_update(&mut self, update: UpdateCredits, now: Instant) {
+        self.update_time = now;
         if self.spent.slot_count() == 0 {
             self.spend_time = now;
         }
