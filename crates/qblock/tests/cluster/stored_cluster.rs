@@ -406,3 +406,59 @@ fn keeps_attachments_losses_and_data_protection_of_release_0_3() {
     cluster.run("mirror promote replica --force");
     cluster.open_volume(0, "replica").write_all(0, &data);
 }
+
+/// Starts the source and the destination of `scripts/generate-switch-fixture`, without their schedulers.
+fn start_stored_switch() -> [TestCluster; 2] {
+    ["source", "destination"].map(|site| {
+        let cluster = extract_stored_cluster(&format!("switch-{site}-0.3.0.tar.gz"), 1);
+        let names = CONTROLLER_NAMES.iter().chain(&NODE_NAMES).chain(&["gateway-0"]);
+        names.for_each(|name| cluster.start_process(name));
+        cluster.run_until_success("volume create probe --size 1MiB");
+        cluster
+    })
+}
+
+const SWITCHED_NAMES: [&str; 4] = ["following", "demoted", "synchronized", "promoted"];
+
+#[test]
+fn keeps_trash_schedule_attachment_and_unfinished_switch_of_release_0_3() {
+    let [source, destination] = start_stored_switch();
+    let data = generate_data(1, MIB);
+
+    source.run("trash restore trashed");
+    assert_expected_content(&source, "trashed");
+    assert_eq!(source.run_json("schedule list")[0]["keep_count"], 3);
+    assert_expected_content(&source, "attached");
+    assert_write_refused(&source, 0, "attached");
+    let export_name = fs::read_to_string(source.resolve_path("expected/export-name")).unwrap();
+    source.open_volume(0, &export_name).write_all(0, &data);
+
+    for (cluster, writable_name) in [(&source, "following"), (&destination, "promoted")] {
+        for name in SWITCHED_NAMES {
+            assert_expected_content(cluster, name);
+            let result = cluster.open_volume(0, name).write(0, &data);
+            assert_eq!(result.is_ok(), name == writable_name, "name={name} result={result:?}");
+        }
+    }
+}
+
+#[test]
+fn completes_unfinished_switch_of_release_0_3_after_finalization() {
+    let [source, destination] = start_stored_switch();
+    for cluster in [&source, &destination] {
+        cluster.run_until_success("upgrade finalize --yes");
+    }
+    destination.assert_fails("mirror promote demoted", "--force");
+
+    source.run("mirror demote following");
+    let source_path = source.path().display();
+    destination.run(&format!("mirror run --source {source_path} --pool site --once"));
+
+    for name in &SWITCHED_NAMES[..3] {
+        destination.run(&format!("mirror promote {name}"));
+        let expected = fs::read(source.resolve_path("expected").join(name)).unwrap();
+        destination.open_volume(0, name).assert_content(0, &expected);
+        assert_write_refused(&source, 0, name);
+    }
+    assert_expected_content(&destination, "promoted");
+}
