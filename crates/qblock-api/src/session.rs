@@ -64,7 +64,18 @@ impl Session {
             if admin.cluster().state().revocations().contains(caller.role, &caller.name) {
                 return Err(self.deny_request("has been revoked"));
             }
-            handler(admin.for_caller(caller.clone())).await
+            let result = handler(admin.for_caller(caller.clone())).await;
+            // A client takes these for the success of its earlier attempt, so a rebuild must keep that.
+            if let Err(failure) = &result
+                && self.is_change
+                && matches!(
+                    failure.code(),
+                    ErrorCode::NotFound | ErrorCode::AlreadyExists | ErrorCode::PreconditionFailed
+                )
+            {
+                admin.store_leader_state().await?;
+            }
+            result
         })
     }
 

@@ -39,7 +39,7 @@ pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
     AccessRefusal, Attachment, AttachmentId, ChangeOutcome, Claim, ClaimState, ClientHistory,
     ClusterState, DeletedVolumes, DeletionIntent, EntryId, EntryVersion, ExportTarget,
-    FailureDomains, GatewayTable, GroupEntry, GroupSet, HistorySummary, Holder,
+    FailureDomains, GatewayTable, GroupEntry, GroupSet, HistorySummary, HoldExpiries, Holder,
     InvalidAttachmentId, Liveness, Loss, LossScope, MAX_CATALOG_BYTES, MAX_CLONE_DEPTH,
     MAX_STATE_BYTES, Member, MigrationSource, MirrorCycle, MirrorTerm, NodeEntry, NodeMode, Parent,
     Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, Receive, Replica, ReplicaRole, ReplicaSetChange,

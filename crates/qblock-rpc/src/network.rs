@@ -53,7 +53,7 @@ pub trait Network {
         None
     }
 
-    /// Makes later connections refuse a peer that cannot serve `version`, unless a higher one is known.
+    /// Ends and refuses the connections of peers that cannot serve `version`, unless a higher one is known.
     fn raise_cluster_version(&self, _version: ClusterVersion) {}
 
     /// Returns a proof that this process sent `message`, or `None` if the network has no proofs.

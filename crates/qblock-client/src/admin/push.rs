@@ -10,19 +10,19 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::select;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::control::{AdminCommand, DelegatePush, VolumeCommand};
-use qblock_protocol::message::session::PushState;
+use qblock_protocol::message::control::{AdminCommand, DelegatePush};
+use qblock_protocol::message::session::{FetchState, PushState};
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
-    ClusterState, GroupSet, Liveness, NodeId, NodeMode, REPLICA_COUNT, Revision, StateUpdate,
-    VolumeId, guard, is_majority,
+    ClusterState, GroupEntry, GroupId, GroupSet, Liveness, NodeId, NodeMode, REPLICA_COUNT,
+    Revision, StateUpdate, VolumeId, guard, is_majority,
 };
 use tokio::time::{sleep, timeout};
 
 pub(super) use self::fence::FenceScope;
 use super::{Admin, AdminError};
 
-/// Time for which a committed command waits for one group to store its change.
+/// Time for which a revocation waits for the nodes that are up.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time after which a command offers its change to all groups instead of one.
 const FALLBACK_DELAY: Duration = Duration::from_secs(1);
@@ -39,21 +39,49 @@ impl Admin {
         update: StateUpdate,
         volume_id: Option<VolumeId>,
     ) -> Result<(), AdminError> {
-        let is_required = must_survive_rebuild(command);
-        let push_timeout = if is_required { FENCE_TIMEOUT } else { PUSH_TIMEOUT };
         let is_removal = !command.get_removed_node_names().is_empty();
         let is_stored = match self.is_operator() {
             true => self.call_delegate(&DelegatePush { volume_id }).await.unwrap_or(false),
-            false => self.store_change(update, is_removal, push_timeout).await,
+            false => self.store_change(update, is_removal, FENCE_TIMEOUT).await,
         };
-        if !is_stored {
-            let error = AdminError::ChangeNotStored { volume_id };
-            if is_required {
-                return Err(error);
+        let is_optional = is_removal && !guard!("R22.removal-must-be-stored");
+        (is_stored || is_optional).then_some(()).ok_or(AdminError::ChangeNotStored { volume_id })
+    }
+
+    /// Has a majority of some group store the leader's whole state. Call it before a reply that shows
+    /// the effect of an earlier command, which can have failed with `ChangeNotStored`. An operator's
+    /// certificate does not suffice.
+    pub async fn store_leader_state(&self) -> Result<(), AdminError> {
+        self.merge_leader_state().await?;
+        let (revision, group) = {
+            let state = self.cluster.state();
+            let group_index = state.revision().get().checked_rem(state.group_count().into());
+            (
+                state.revision(),
+                group_index.and_then(|it| state.get_group(GroupId::new(it as u32)).copied()),
+            )
+        };
+        let Some(group) = group else { return Ok(()) };
+        let push_to_node = async |node_id| {
+            while self.push_missing_entries(node_id).await.is_none_or(|stored| stored < revision) {
+                sleep(MAX_RETRY_DELAY).await;
             }
-            tracing::warn!("{error}");
+            node_id
+        };
+        let is_stored = self.push_to_some_group(group, false, FENCE_TIMEOUT, &push_to_node).await;
+        is_stored.then_some(()).ok_or(AdminError::ChangeNotStored { volume_id: None })
+    }
+
+    /// Returns the revision up to which the node has then stored all changes.
+    async fn push_missing_entries(&self, node_id: NodeId) -> Option<Revision> {
+        let request = FetchState { known_revision: Revision::MAX };
+        let known = self.cluster.call_node(node_id, &request).await.ok()?.decode();
+        if known.history_id != self.cluster.state().history_id() {
+            return None;
         }
-        Ok(())
+        let update = self.cluster.state().create_update(known.revision);
+        let revision = update.revision;
+        self.cluster.call_node(node_id, &PushState { update }).await.ok().map(|()| revision)
     }
 
     /// Like [`Self::push_change`], for the cached entries of `group_ids`.
@@ -89,34 +117,45 @@ impl Admin {
     ) -> bool {
         let Some(&(_, group)) = update.groups.first() else { return true };
         let request = PushState { update };
+        let push_to_node = async |node_id| self.push_until_stored(node_id, &request).await;
+        self.push_to_some_group(group, is_removal, push_timeout, &push_to_node).await
+    }
+
+    /// Like [`Self::store_change`]. It tries `group` first. `push_to_node` returns its argument once that
+    /// node has stored the change.
+    async fn push_to_some_group(
+        &self,
+        group: GroupEntry,
+        is_removal: bool,
+        push_timeout: Duration,
+        push_to_node: &impl AsyncFn(NodeId) -> NodeId,
+    ) -> bool {
         let first_set = BTreeSet::from([group.members.map(|member| member.node_id)]);
         let push_to_all_groups = async {
             sleep(FALLBACK_DELAY).await;
             self.cluster.refresh_state().await.ok();
             if is_removal && has_no_majority(&self.cluster.state()) {
-                let pushes =
-                    self.list_node_ids().into_iter().map(|id| self.push_until_stored(id, &request));
+                let pushes = self.list_node_ids().into_iter().map(|node_id| push_to_node(node_id));
                 FuturesUnordered::from_iter(pushes).next().await;
                 return;
             }
             let replica_sets = (self.cluster.state().iter_groups())
                 .map(|(_, group)| group.members.map(|member| member.node_id))
                 .collect();
-            self.push_to_any_majority(replica_sets, &request).await;
+            Self::push_to_any_majority(replica_sets, push_to_node).await;
         };
-        let first_push = pin!(self.push_to_any_majority(first_set, &request));
+        let first_push = pin!(Self::push_to_any_majority(first_set, push_to_node));
         timeout(push_timeout, select(first_push, pin!(push_to_all_groups))).await.is_ok()
     }
 
-    /// Completes only once a majority of one of `replica_sets` has stored `request`.
+    /// Completes only once a majority of one of `replica_sets` has stored the change.
     async fn push_to_any_majority(
-        &self,
         replica_sets: BTreeSet<[NodeId; REPLICA_COUNT]>,
-        request: &PushState,
+        push_to_node: &impl AsyncFn(NodeId) -> NodeId,
     ) {
         let node_ids: BTreeSet<_> = replica_sets.iter().flatten().collect();
         let mut calls: FuturesUnordered<_> =
-            node_ids.into_iter().map(|&node_id| self.push_until_stored(node_id, request)).collect();
+            node_ids.into_iter().map(|&node_id| push_to_node(node_id)).collect();
         let mut confirmed_ids = BTreeSet::new();
         while !replica_sets.iter().any(|node_ids| has_majority(node_ids, &confirmed_ids)) {
             let Some(node_id) = calls.next().await else { return pending().await };
@@ -160,22 +199,6 @@ impl Admin {
         }
         node_id
     }
-}
-
-/// Excludes the commands that repair a cluster without any majority, and those whose loss is harmless.
-fn must_survive_rebuild(command: &AdminCommand) -> bool {
-    if guard!("R22.removal-must-be-stored") && !command.get_removed_node_names().is_empty() {
-        return true;
-    }
-    !matches!(
-        command,
-        AdminCommand::Node { .. }
-            | AdminCommand::RemoveNodes { .. }
-            | AdminCommand::UnlockVolumes { .. }
-            | AdminCommand::CreateHold { .. }
-            | AdminCommand::ReleaseHold { .. }
-            | AdminCommand::Volume { command: VolumeCommand::Unlock, .. }
-    )
 }
 
 fn has_no_majority(state: &ClusterState) -> bool {

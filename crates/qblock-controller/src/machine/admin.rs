@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_protocol::message::control::{
     AdminCommand, Administer, ControlError, Hold, HoldScope, VolumeCommand,
 };
-use qblock_protocol::{Role, VolumeEntry};
+use qblock_protocol::{ClusterVersion, Role, VolumeEntry};
 
 use super::audit_lines::format_command_line;
 use super::catalog::CommandContext;
@@ -34,6 +34,16 @@ impl StateMachine {
             } else {
                 self.hold_remaining_seconds.insert(scope, remaining_seconds);
             }
+        }
+    }
+
+    /// Copies the holds into the cluster state, in which a rebuild finds them.
+    pub(super) fn publish_changed_holds(&mut self) {
+        let cluster = self.cluster();
+        let is_published =
+            cluster.holds().map_or(self.holds.is_empty(), |it| it.value == self.holds);
+        if !is_published && cluster.cluster_version() >= ClusterVersion::V5 {
+            self.state.publish_holds(self.holds.clone());
         }
     }
 

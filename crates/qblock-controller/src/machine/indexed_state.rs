@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use qblock_protocol::{
-    ClusterState, ClusterVersion, DeletedVolumes, GatewayTable, GroupEntry, GroupId, NodeEntry,
-    NodeId, Pools, Revised, Revision, Revocations, Role, Settings, StateUpdate, VolumeEntry,
-    VolumeId,
+    ClusterState, ClusterVersion, DeletedVolumes, GatewayTable, GroupEntry, GroupId, HoldExpiries,
+    NodeEntry, NodeId, Pools, Revised, Revision, Revocations, Role, Settings, StateUpdate,
+    VolumeEntry, VolumeId,
 };
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -116,6 +116,7 @@ impl IndexedState {
                 .filter(|volume| volume.revision == update.revision);
             result.volumes.extend(volumes.cloned());
             result.settings = update.settings.clone().or(result.settings);
+            result.holds = update.holds.clone().or(result.holds);
             result.pools = update.pools.clone().or(result.pools);
             if let Some(deleted) = &update.deleted_volumes {
                 let merged = result.deleted_volumes.get_or_insert_default();
@@ -149,6 +150,11 @@ impl IndexedState {
     pub(super) fn publish_pools(&mut self, value: Pools) {
         let pools = Some(Revised { revision: self.get_next_revision(), value });
         self.publish_update(StateUpdate { pools, ..StateUpdate::default() });
+    }
+
+    pub(super) fn publish_holds(&mut self, value: HoldExpiries) {
+        let holds = Some(Revised { revision: self.get_next_revision(), value });
+        self.publish_update(StateUpdate { holds, ..StateUpdate::default() });
     }
 
     pub(super) fn publish_gateways(&mut self, value: GatewayTable) {

@@ -106,6 +106,7 @@ impl StateMachine {
         if may_change_gateway_table {
             self.update_gateway_table();
         }
+        self.publish_changed_holds();
         result
     }
 

@@ -166,6 +166,9 @@ impl StateMachine {
                 .filter(|volume| volume.unclean_epoch.is_some())
                 .map(|volume| (volume.volume_id, revision))
                 .collect(),
+            holds: (update.holds.clone().filter(|_| guard!("R22.rebuild-keeps-holds")))
+                .unwrap_or_default()
+                .value,
             state: update.into(),
             audit_lines: self.audit_lines.clone(),
             last_audit_sequence: self.last_audit_sequence,

@@ -180,6 +180,7 @@ fn create_successor_state(survey: &Survey, revision: Revision) -> StateUpdate {
     update.revocations.iter_mut().for_each(|revocations| revocations.revision = revision);
     update.pools.iter_mut().for_each(|pools| pools.revision = revision);
     update.gateways.iter_mut().for_each(|gateways| gateways.revision = revision);
+    update.holds.iter_mut().for_each(|holds| holds.revision = revision);
     update.nodes.iter_mut().for_each(|node| node.revision = revision);
     update.groups = iter_groups(survey, revision).collect();
     // Only a group without a majority keeps a change in progress. Its decision defines the next epoch (R6).

@@ -368,6 +368,9 @@ impl Leader {
         if state.revision().get() < gateways.revision.get() + RECENT_REVISION_COUNT {
             update.gateways = Some(gateways.clone());
         }
+        if let AdminCommand::CreateHold { .. } | AdminCommand::ReleaseHold { .. } = command {
+            update.holds = state.holds().cloned();
+        }
         let removed_names = command.get_removed_node_names();
         update.nodes.extend(removed_names.iter().filter_map(|name| state.find_node(name)).cloned());
         if !removed_names.is_empty() || matches!(command, AdminCommand::Revoke { .. }) {

@@ -22,6 +22,7 @@ use super::resolution::ResolutionTracker;
 use super::session::Sessions;
 use super::traffic::TrafficHistory;
 use super::trash_ages::TrashStarts;
+use super::upgrade::ConnectedBuilds;
 use super::{HandlerError, HandlerResult, Replica, wait_for_majority};
 use crate::machine::{Command, Output, StateMachine};
 
@@ -36,6 +37,7 @@ pub(super) struct Leader {
     pub nodes: RefCell<NodeMonitor>,
     pub sessions: RefCell<Sessions>,
     pub processes: RefCell<ProcessReports>,
+    pub connected_builds: RefCell<ConnectedBuilds>,
     pub traffic: RefCell<TrafficHistory>,
     pub links: RefCell<LinkMonitor>,
     pub hold_deadlines: RefCell<HoldDeadlines>,
@@ -70,6 +72,7 @@ impl Leader {
             nodes: RefCell::default(),
             sessions: RefCell::new(Sessions::new(term)),
             processes: RefCell::default(),
+            connected_builds: RefCell::default(),
             traffic: RefCell::default(),
             links: RefCell::default(),
             hold_deadlines: RefCell::default(),

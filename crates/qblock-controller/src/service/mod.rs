@@ -217,6 +217,7 @@ impl Service {
 
     /// Returns the soft state of the current term, once the log's earlier terms are applied.
     async fn get_leader(&self) -> LeaderReply<Rc<Leader>> {
+        self.replica.raise_network_version();
         let term = self.replica.log.get_leader_term().inspect_err(|_| drop(self.leader.take()))?;
         let find_leader = || self.leader.borrow().clone().filter(|leader| leader.term >= term);
         if find_leader().is_none() {

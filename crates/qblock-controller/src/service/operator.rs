@@ -92,7 +92,7 @@ pub(super) fn restrict_update(
     state: &ClusterState,
     fenced_id: Option<VolumeId>,
 ) {
-    (update.revocations, update.gateways) = (None, None);
+    (update.revocations, update.gateways, update.holds) = (None, None, None);
     if let Some(pools) = &mut update.pools {
         pools.value.retain(|name, _| operator.can_access_pool(Some(name)));
     }

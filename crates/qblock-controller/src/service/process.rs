@@ -37,6 +37,7 @@ impl Leader {
             self.nodes.borrow_mut().replacement_budget.handle_gateway_reports(earlier, later);
         }
         self.links.borrow_mut().record_process(connection, report.as_ref());
+        self.connected_builds.borrow_mut().record_report(connection, report.as_ref());
         match report {
             Some(report) => self.processes.borrow_mut().insert(identity, (Instant::now(), report)),
             None => self.processes.borrow_mut().remove(&identity),

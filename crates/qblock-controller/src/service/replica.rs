@@ -45,6 +45,11 @@ impl Replica {
         }
     }
 
+    /// Makes the network refuse the builds that cannot decode this state.
+    pub fn raise_network_version(&self) {
+        self.network.raise_cluster_version(self.borrow_machine().cluster().cluster_version());
+    }
+
     pub fn borrow_machine(&self) -> Ref<'_, StateMachine> {
         self.log.borrow_machine()
     }

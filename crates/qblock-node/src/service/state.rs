@@ -84,6 +84,7 @@ fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {
     if guard!("signed.node-deletes-no-volume") && !matches!(role, Role::Controller | Role::Admin) {
         (update.deleted_volumes, update.settings, update.revocations) = (None, None, None);
         (update.pools, update.gateways, update.revision) = (None, None, Revision::ZERO);
+        update.holds = None;
     }
     // A proof also has deltas of volumes that the sender does not use, and supplies no base for.
     if !replica.cluster.state().expand_deltas(&mut update) {

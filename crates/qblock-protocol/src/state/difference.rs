@@ -30,6 +30,7 @@ impl ClusterState {
             revocations: Some(self.revocations.clone()),
             pools: Some(self.pools.clone()),
             gateways: Some(self.gateways.clone()),
+            holds: self.holds.clone(),
             history_id: self.history_id,
             ..StateUpdate::default()
         };

@@ -66,7 +66,7 @@ pub use self::size::{
     estimate_catalog_bytes,
 };
 pub use self::term::{MirrorTerm, Successor};
-pub use self::update::{Revised, StateUpdate};
+pub use self::update::{HoldExpiries, Revised, StateUpdate};
 pub use self::volume::{
     Holder, MAX_CLONE_DEPTH, Parent, Snapshot, VolumeEntry, VolumeLimits, compute_device_bytes,
 };
@@ -96,6 +96,8 @@ pub struct ClusterState {
     revocations: Revised<Revocations>,
     pools: Revised<Pools>,
     gateways: Revised<GatewayTable>,
+    /// `None` until the first hold at cluster version 5.
+    holds: Option<Revised<HoldExpiries>>,
     /// Set from a delta without a base until `revision` rises.
     has_missed_delta: bool,
 }
@@ -138,6 +140,10 @@ impl ClusterState {
 
     pub fn gateways(&self) -> &Revised<GatewayTable> {
         &self.gateways
+    }
+
+    pub fn holds(&self) -> Option<&Revised<HoldExpiries>> {
+        self.holds.as_ref()
     }
 
     /// Zero until the controllers have placed the groups.
@@ -237,6 +243,7 @@ impl ClusterState {
             revocations: is_changed(self.revocations.revision).then(|| self.revocations.clone()),
             pools: is_changed(self.pools.revision).then(|| self.pools.clone()),
             gateways: is_changed(self.gateways.revision).then(|| self.gateways.clone()),
+            holds: self.holds().filter(|holds| is_changed(holds.revision)).cloned(),
             history_id: self.history_id,
             ..StateUpdate::default()
         }
@@ -306,6 +313,12 @@ impl ClusterState {
         update.gateways.take_if(|gateways| gateways.revision <= self.gateways.revision);
         if let Some(gateways) = &update.gateways {
             self.gateways = gateways.clone();
+        }
+        update
+            .holds
+            .take_if(|holds| self.holds().is_some_and(|old| holds.revision <= old.revision));
+        if update.holds.is_some() {
+            self.holds.clone_from(&update.holds);
         }
         update.nodes.retain(|node| {
             let is_newer =

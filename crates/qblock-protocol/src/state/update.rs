@@ -1,5 +1,6 @@
 //! The form in which cluster state is sent and stored.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,11 @@ use super::{
     DeletedVolumes, GatewayTable, GroupEntry, NodeEntry, Pools, Revocations, Settings, VolumeDelta,
     VolumeEntry,
 };
+use crate::message::control::HoldScope;
 use crate::{ClusterVersion, GroupId, HistoryId, Revision, VersionRange};
+
+/// The end of each maintenance hold, in Unix seconds on the clock of the leader that created it.
+pub type HoldExpiries = BTreeMap<HoldScope, u64>;
 
 /// A value with the revision at which the controllers last changed it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,6 +58,9 @@ pub struct StateUpdate {
     /// Entries that are never merged, and only supply the snapshots that a delta omits.
     #[serde(default, skip_serializing_if = "is_default")]
     pub base_volumes: Vec<Arc<VolumeEntry>>,
+    /// Needs cluster version 5. Only a rebuild of the controllers reads it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub holds: Option<Revised<HoldExpiries>>,
 }
 
 /// The derived encoding of the fields.
@@ -107,6 +115,7 @@ impl StateUpdate {
             && self.revocations.is_none()
             && self.pools.is_none()
             && self.gateways.is_none()
+            && self.holds.is_none()
     }
 
     pub(super) fn find_highest_revision(&self) -> Revision {
@@ -118,6 +127,7 @@ impl StateUpdate {
             .chain(self.revocations.iter().map(|revocations| revocations.revision))
             .chain(self.pools.iter().map(|pools| pools.revision))
             .chain(self.gateways.iter().map(|gateways| gateways.revision))
+            .chain(self.holds.iter().map(|holds| holds.revision))
             .fold(self.revision, Revision::max)
     }
 }

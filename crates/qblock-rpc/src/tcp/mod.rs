@@ -17,7 +17,6 @@ mod stream;
 mod tls;
 mod versions;
 
-use std::cell::Cell;
 use std::path::Path;
 use std::rc::Rc;
 use std::task::{Context, Poll};
@@ -43,7 +42,7 @@ use self::resolver::{open_address_file, resolve_listen_address};
 pub use self::socket::bind_tcp_listener;
 use self::socket::connect_stream;
 use self::tls::CurrentTls;
-use self::versions::{VersionError, Versions};
+use self::versions::{ActiveVersion, VersionError, Versions};
 use crate::{CredentialsError, Link, Listener, Network, PeerIdentity, RpcError};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,7 +59,7 @@ pub struct TcpNetwork {
     tls: CurrentTls,
     resources: Rc<LinkResources>,
     network_threads: Rc<NetworkThreads>,
-    active_version: Rc<Cell<Option<ClusterVersion>>>,
+    active_version: ActiveVersion,
 }
 
 impl TcpNetwork {
@@ -132,8 +131,10 @@ impl TcpNetwork {
         if matches!(session.peer.role, Role::Controller | Role::Node) {
             self.active_version.update(|version| version.max(peer_versions.active));
         }
-        let Self { resources, network_threads, .. } = self.clone();
-        Ok(Rc::new(MovableLink::start(stream, session, resources, network_threads)?))
+        let Self { resources, network_threads, active_version, .. } = self.clone();
+        let mut link = MovableLink::start(stream, session, resources, network_threads)?;
+        link.limit_version(active_version, peer_versions.supported.newest);
+        Ok(Rc::new(link))
     }
 
     async fn accept_links(self, listener: TcpListener, links: UnboundedSender<Rc<dyn Link>>) {

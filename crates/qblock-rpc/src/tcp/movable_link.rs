@@ -5,12 +5,14 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::{io, mem};
 
+use qblock_protocol::ClusterVersion;
 use tokio::net::TcpStream;
 
 use super::handshake::TlsSession;
 use super::link::{DetachedLink, LinkResources, LocalLink, convert_error};
 use super::link_channel::{Channel, SharedChannel};
 use super::network_thread::NetworkThreads;
+use super::versions::ActiveVersion;
 use crate::segments::count_body_bytes;
 use crate::{Frame, Link, PartialFrame, PeerIdentity, RpcError, Segments};
 
@@ -21,6 +23,8 @@ pub(super) struct MovableLink {
     network_threads: Rc<NetworkThreads>,
     /// The number of network threads at the link's last move. It returns when that changes.
     thread_count: Cell<usize>,
+    /// The active cluster version, and the newest one that the peer supports.
+    versions: Option<(ActiveVersion, ClusterVersion)>,
 }
 
 enum Location<L, R> {
@@ -37,7 +41,23 @@ impl MovableLink {
     ) -> io::Result<Self> {
         let link = DetachedLink::new(socket.into_std()?, encrypter, decrypter);
         let location = Location::Local(LocalLink::attach(link, Rc::clone(&resources))?).into();
-        Ok(Self { peer, location, resources, network_threads, thread_count: Cell::new(0) })
+        Ok(Self {
+            peer,
+            location,
+            resources,
+            network_threads,
+            thread_count: Cell::new(0),
+            versions: None,
+        })
+    }
+
+    /// Makes the link fail at its first frame after `active_version` has exceeded `peer_version`.
+    pub(super) fn limit_version(
+        &mut self,
+        active_version: ActiveVersion,
+        peer_version: ClusterVersion,
+    ) {
+        self.versions = Some((active_version, peer_version));
     }
 
     /// Calls `access` with the link or, if it is on the network thread, with its channel.
@@ -110,6 +130,12 @@ impl Link for MovableLink {
             }
         });
         if let Poll::Ready(Ok(frame)) = &poll {
+            if let Some((active_version, peer_version)) = &self.versions
+                && active_version.get() > Some(*peer_version)
+            {
+                let message = format!("the peer supports no cluster version above {peer_version}");
+                return Poll::Ready(Err(convert_error(&io::Error::other(message))));
+            }
             self.network_threads.record_frame(count_body_bytes(&frame.body));
         }
         poll
@@ -173,13 +199,31 @@ mod tests {
     use tokio::time::timeout;
 
     use super::super::handshake::tests::connect_sessions;
-    use super::{Frame, Link, LinkResources, Location, MovableLink, NetworkThreads, Rc, TcpStream};
+    use super::{
+        Cell, ClusterVersion, Frame, Link, LinkResources, Location, MovableLink, NetworkThreads,
+        Rc, TcpStream,
+    };
     use crate::FrameKind;
 
     fn create_frame(call_id: u64) -> Frame {
         let length = [0, 100, 5000, 70_000, 900_000][(call_id * call_id % 11 % 5) as usize];
         let body = vec![call_id as u8; length].into();
         Frame { kind: FrameKind::Request, method_id: 1, call_id, body }
+    }
+
+    #[tokio::test]
+    async fn fails_at_first_frame_after_version_that_peer_lacks() {
+        run_with_links(async |[client, mut server]| {
+            let active_version = Rc::new(Cell::new(Some(ClusterVersion::V4)));
+            server.limit_version(active_version.clone(), ClusterVersion::V4);
+            (0..2).for_each(|_| client.send(create_frame(0)));
+            poll_fn(|context| server.poll_receive(context)).await.unwrap();
+
+            active_version.set(Some(ClusterVersion::V5));
+
+            assert!(poll_fn(|context| server.poll_receive(context)).await.is_err());
+        })
+        .await;
     }
 
     /// Runs `test` with two connected links, which move only when it sets `thread_count`.

@@ -5,10 +5,16 @@
 //! | Preamble | `QBLK`, and the wire format version as a little-endian `u32`. Every release sends it |
 //! | Versions | The oldest and newest supported cluster version, and the active one or 0 |
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use qblock_protocol::{ClusterVersion, VersionRange, WIRE_FORMAT_VERSION};
 
 const MAGIC: [u8; 4] = *b"QBLK";
 pub(super) const PREAMBLE: [[u8; 4]; 2] = [MAGIC, WIRE_FORMAT_VERSION.to_le_bytes()];
+
+/// The highest cluster version that a network and its links know to be active.
+pub(super) type ActiveVersion = Rc<Cell<Option<ClusterVersion>>>;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum VersionError {

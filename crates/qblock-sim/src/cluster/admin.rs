@@ -74,7 +74,9 @@ impl Cluster {
         let result = self.administer_volume(name, VolumeCommand::FORCED_DETACH).await;
         let is_unfenced = matches!(result, Err(AdminError::FenceFailed { is_committed: true, .. }));
         assert!(is_unfenced, "result={result:?}");
-        self.administer_volume(name, VolumeCommand::Unlock).await.expect("the volume exists");
+        let result = self.administer_volume(name, VolumeCommand::Unlock).await;
+        let is_unlocked = matches!(result, Ok(()) | Err(AdminError::ChangeNotStored { .. }));
+        assert!(is_unlocked, "result={result:?}");
     }
 
     pub async fn administer_node(

@@ -18,5 +18,6 @@ mod rollback;
 mod row_grants;
 mod slow_member;
 mod spread;
+mod stored_commands;
 mod support;
 mod upgrade;

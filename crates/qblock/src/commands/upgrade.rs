@@ -33,6 +33,8 @@ impl Command {
         if has_state(&status, UpgradeReadiness::Current)
             && !has_state(&status, UpgradeReadiness::Ready)
         {
+            // An earlier finalization can have failed before the nodes stored it.
+            admin.store_leader_state().await?;
             let message =
                 format!("Nothing to finalize: no process supports a version above {version}.");
             return options.output.print_confirmation(message);
