@@ -27,6 +27,7 @@ The other readings of a wall clock delete nothing for good. A wrong leader names
 Every error now keeps data longer: by the time without a leader, by up to a minute for each change of leader, and by a whole retention after a controller rebuild or an upgrade.
 Under cluster version 4 the table cannot be stored, so each leader starts from zero. `trash purge` frees the space at any time.
 A scheduler that is refused waits as long as the volume is overdue, up to an hour, so that a large trash does not flood the audit trail.
+An independent test found that this delay outlasted a restoration, and kept the volume from its schedule. It now ends then (`tests/bugs/operator/restored_volume_gets_no_scheduled_snapshot.py`).
 
 ## Test
 

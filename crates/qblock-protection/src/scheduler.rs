@@ -74,7 +74,12 @@ impl Scheduler {
         }
         let (state, mut retry_times) =
             (self.admin.cluster().state(), self.retry_times.borrow_mut());
-        retry_times.retain(|_, time| time.is_none_or(|time| time > Instant::now()));
+        retry_times.retain(|&volume_id, time| {
+            let delay = time.map(|time| time.saturating_duration_since(Instant::now()));
+            // The long delay after a refused purge ends with the volume's restoration.
+            let is_trashed = || state.get_volume(volume_id).is_some_and(|it| it.trash.is_some());
+            delay.is_none_or(|it| !it.is_zero() && (it <= MAX_RETRY_DELAY || is_trashed()))
+        });
         let parents = list_parents(&state);
         for volume in state.iter_volumes() {
             if !retry_times.contains_key(&volume.volume_id)
