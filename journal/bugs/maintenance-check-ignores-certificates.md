@@ -11,7 +11,7 @@ The check approved a stop, and writes then got `EIO` after 60 s. It counted vote
 
 ## Fix
 
-The check refuses both. A node's probe also writes the `witness` file, because an idle node would not notice the failure.
+The check refuses both. Another independent test then cut a witness off from all but the controllers, so a witness also counts only if every gateway reaches it. A node's probe also writes the `witness` file, because an idle node would not notice the failure.
 
 The leader now also [replaces such a witness](unreachable-witness-is-not-replaced.md). The outage beside an unwritable file remains if a node fails instead of being stopped, and is a [known issue](../../docs/known-issues.md).
 

@@ -12,6 +12,9 @@ On three hosts, node-0 and node-1 acknowledged writes while node-2 was down. The
 A member counts only once it votes (R9). The check before the removal ignores the copies of unconfirmed nodes, as `fsck` does, and its error names them.
 If such a node only rebooted, `node confirm` lets the removal proceed.
 
+The first version asked the nodes once, and then counted every node that listed its copies. Another independent test started the restored member during the check.
+A node now counts only if it has reported that it votes both before and after the listing.
+
 ## Test
 
-`admin::counts_no_copy_of_rebooted_member_until_it_is_confirmed` in the simulator.
+`admin::counts_no_copy_of_rebooted_member_until_it_is_confirmed` and `admin::refuses_removal_if_member_reboots_during_check` in the simulator.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use qblock_client::admin::{AdminError, CopyChecker, NodeState};
 use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::control::{GetStatus, NodeCommand, VolumeCommand};
+use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_protocol::{BlockIndex, GroupId};
 use qblock_sim::{ClusterOptions, Message, RuleAction, wait_until};
 use tokio::time::sleep;
@@ -113,6 +114,34 @@ fn counts_no_copy_of_rebooted_member_until_it_is_confirmed() {
         admin.check_copies_before_removal("node-0", |_, _| {}).await.unwrap();
         let report = admin.check_copies(|_, _| {}).await.unwrap();
         assert_eq!((report.counts.below_quorum_count, report.unchecked_group_count), (0, 0));
+    });
+}
+
+#[test]
+fn refuses_removal_if_member_reboots_during_check() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        cluster.kill_process("node-0");
+        sleep(Duration::from_secs(10)).await;
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, |message| {
+            message.is_from("node-2") && message.is_reply::<GetNodeReport>()
+        });
+        let reboot = async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.reboot_machine("node-1");
+            cluster.start_process("node-1");
+            sleep(Duration::from_secs(2)).await;
+            cluster.network().remove_rule(rule_id);
+        };
+        let admin = cluster.connect_admin();
+
+        let (result, ()) =
+            tokio::join!(biased; admin.check_copies_before_removal("node-0", |_, _| {}), reboot);
+
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains(r#"["node-1"] are unconfirmed"#), "message={message}");
+        cluster.start_process("node-0");
     });
 }
 

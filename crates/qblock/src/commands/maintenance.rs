@@ -12,7 +12,7 @@ use qblock_protocol::{ClusterState, Liveness, NodeEntry, Role, is_majority};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::GlobalOptions;
-use super::maintenance_links::{Voters, check_links, probe_all_links};
+use super::maintenance_links::{FailedTargets, Voters, check_links, probe_all_links};
 use crate::units::{format_duration, parse_duration, parse_label};
 
 /// Time within which a new leader receives the reports of the running controllers.
@@ -92,6 +92,7 @@ async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
     // A process can have stopped during the probes.
     let (status, voters) = check_processes(admin, scope).await?;
     check_links(admin, &failed_targets, &status, scope, &voters)?;
+    check_certificates(&admin.cluster().state(), &failed_targets, &status, scope)?;
     Ok(format!("It is safe to stop {scope}: every group and the controllers keep a majority."))
 }
 
@@ -135,14 +136,22 @@ async fn check_processes(admin: &Admin, scope: &HoldScope) -> Result<(Status, Vo
         availability.unavailable_group_count,
         availability.unavailable_volumes.len(),
     );
-    check_certificates(&admin.cluster().state(), &status, scope)?;
     Ok((status, voters))
 }
 
 /// Fails if a remaining member could not store its position, which a write with two votes needs (R20).
-fn check_certificates(state: &ClusterState, status: &Status, scope: &HoldScope) -> Result<()> {
-    let is_running =
-        |node: &NodeEntry| status.find_node(node.node_id).is_some_and(|it| it.state.is_running());
+fn check_certificates(
+    state: &ClusterState,
+    failed_targets: &FailedTargets,
+    status: &Status,
+    scope: &HoldScope,
+) -> Result<()> {
+    let gateway_links = failed_targets.iter().filter(|((role, _), _)| *role != Role::Controller);
+    let cut_off_targets = BTreeSet::from_iter(gateway_links.flat_map(|(_, targets)| targets));
+    let is_running = |node: &NodeEntry| {
+        status.find_node(node.node_id).is_some_and(|it| it.state.is_running())
+            && !cut_off_targets.contains(&(Role::Node, node.name.clone()))
+    };
     for partner in list_remaining_partners(state, status, scope) {
         let name = &partner.name;
         ensure!(
@@ -159,7 +168,7 @@ fn check_certificates(state: &ClusterState, status: &Status, scope: &HoldScope) 
         if let Some(witness) = unreachable {
             ensure!(
                 is_majority(witnesses.iter().filter(|it| is_running(it) && !scope.contains(it))),
-                "the witness {:?} of node {name:?} does not answer, so that node's groups could take \
+                "the witness {:?} of node {name:?} does not answer every gateway, so that node's groups could take \
                  no writes while {scope} is stopped; make the witness reachable or stop it, and \
                  repeat the command",
                 witness.name

@@ -28,7 +28,7 @@ pub(super) struct Voters {
     pub remaining_names: BTreeSet<String>,
 }
 
-type FailedTargets = BTreeMap<ProcessName, BTreeSet<ProcessName>>;
+pub(super) type FailedTargets = BTreeMap<ProcessName, BTreeSet<ProcessName>>;
 
 /// Fails unless the remaining controllers reach each other, and each gateway a majority of every group.
 pub(super) fn check_links(

@@ -8,6 +8,7 @@ mod scan;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,7 +18,7 @@ use qblock_protocol::message::inspect::{GetNodeReport, LocateBlock};
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
     GroupId, LayerId, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Record, RecordKind,
-    Revision, VolumeId,
+    Revision, VolumeId, guard,
 };
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -58,21 +59,49 @@ impl Admin {
         self.check_action(ClientAction::InspectCluster).await?;
         let group_count = self.fetch_state().await?.group_count();
         let group_ids = (0..group_count).map(GroupId::new).collect();
-        let unconfirmed_node_ids = self.list_unconfirmed_nodes().await;
-        Ok(self.verify_groups(group_ids, unconfirmed_node_ids, report_progress).await)
+        Ok(self.verify_voting_copies(group_ids, None, report_progress).await.0)
     }
 
-    /// Lists the nodes that do not vote after a reboot, so that no read can use their copies (R9).
-    async fn list_unconfirmed_nodes(&self) -> Vec<NodeId> {
-        let (mut node_ids, deadline) = (self.list_node_ids(), Instant::now() + START_TIMEOUT);
+    /// Counts only the copies of nodes that vote both before and after the check. An unconfirmed one
+    /// serves no read, and can have been restored (R9). Also returns the names of those.
+    async fn verify_voting_copies(
+        &self,
+        group_ids: Vec<GroupId>,
+        absent_node_id: Option<NodeId>,
+        report_progress: impl Fn(u32, u32),
+    ) -> (FsckReport, Vec<String>) {
+        let mut node_ids = self.list_node_ids();
+        node_ids.retain(|&node_id| Some(node_id) != absent_node_id);
+        let (mut unconfirmed_ids, silent_ids) = self.find_nonvoting_nodes(node_ids.clone()).await;
+        let mut ignored_ids = BTreeSet::from_iter(silent_ids.into_iter().chain(absent_node_id));
+        loop {
+            ignored_ids.extend(&unconfirmed_ids);
+            let report = self.verify_groups(&group_ids, &ignored_ids, &report_progress).await;
+            node_ids.retain(|node_id| !ignored_ids.contains(node_id));
+            let (rebooted_ids, _) = self.find_nonvoting_nodes(node_ids.clone()).await;
+            if rebooted_ids.is_empty() || !guard!("R9.copy-check-repeats-after-reboot") {
+                let names = unconfirmed_ids.into_iter().map(|node_id| self.get_node_name(node_id));
+                return (report, names.collect());
+            }
+            unconfirmed_ids.extend(rebooted_ids);
+        }
+    }
+
+    /// Returns those of `node_ids` that stay unconfirmed, and those that do not reply.
+    async fn find_nonvoting_nodes(&self, mut node_ids: Vec<NodeId>) -> (Vec<NodeId>, Vec<NodeId>) {
+        let (mut silent_ids, deadline) = (Vec::new(), Instant::now() + START_TIMEOUT);
         loop {
             let calls = node_ids.iter().map(|&it| self.cluster.call_node(it, &GetNodeReport));
-            let mut reports = join_all(calls).await.into_iter();
-            node_ids.retain(|_| {
-                matches!(reports.next(), Some(Ok(report)) if report.unconfirmed_group_count > 0)
-            });
+            let replies = join_all(calls).await;
+            for (node_id, reply) in mem::take(&mut node_ids).into_iter().zip(replies) {
+                match reply {
+                    Ok(report) if report.unconfirmed_group_count > 0 => node_ids.push(node_id),
+                    Ok(_) => {}
+                    Err(_) => silent_ids.push(node_id),
+                }
+            }
             if node_ids.is_empty() || Instant::now() >= deadline {
-                return node_ids;
+                return (node_ids, silent_ids);
             }
             sleep(CONFIRMATION_DELAY).await;
         }
@@ -97,10 +126,8 @@ impl Admin {
         let reason = if node.liveness == Liveness::Up {
             "it is up; run `qblock node drain` and wait until it is drained".to_owned()
         } else {
-            // An unconfirmed member can have been restored, and so lack writes that only `node` has.
-            let mut ignored_node_ids = self.list_unconfirmed_nodes().await;
-            let unconfirmed_names =
-                Vec::from_iter(ignored_node_ids.iter().map(|&it| self.get_node_name(it)));
+            let (report, unconfirmed_names) =
+                self.verify_voting_copies(group_ids, Some(node.node_id), report_progress).await;
             let remedy = match unconfirmed_names.is_empty() {
                 true => "start it if you can".into(),
                 false => format!(
@@ -108,8 +135,6 @@ impl Admin {
                      status`"
                 ),
             };
-            ignored_node_ids.push(node.node_id);
-            let report = self.verify_groups(group_ids, ignored_node_ids, report_progress).await;
             match (report.counts.below_quorum_count, report.unchecked_group_count) {
                 (0, 0) => return Ok(()),
                 (block_count, group_count) => format!(
@@ -123,8 +148,8 @@ impl Admin {
 
     async fn verify_groups(
         &self,
-        group_ids: Vec<GroupId>,
-        ignored_node_ids: Vec<NodeId>,
+        group_ids: &[GroupId],
+        ignored_node_ids: &BTreeSet<NodeId>,
         report_progress: impl Fn(u32, u32),
     ) -> FsckReport {
         let group_count = group_ids.len() as u32;
@@ -137,7 +162,7 @@ impl Admin {
         let concurrency =
             self.list_node_ids().len().clamp(MIN_CONCURRENT_GROUPS, MAX_CONCURRENT_GROUPS);
         let mut results = stream::iter(group_ids)
-            .map(|group_id| checker.check_group(group_id))
+            .map(|&group_id| checker.check_group(group_id))
             .buffer_unordered(concurrency)
             .zip(stream::iter(1..));
         let mut report = FsckReport::default();
