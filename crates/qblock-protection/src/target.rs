@@ -129,10 +129,10 @@ impl SnapshotTarget<'_> {
         let Self { site, header, mirror } = *self;
         let (entry, owner) = (site.get_volume(volume_id)?, site.client.holder().clone());
         self.check_base(&entry, destination)?;
-        if let Destination::Existing { volume, .. } = destination
+        if let Destination::Existing { volume, base_layer_id } = destination
             && mirror.is_none()
         {
-            check_previous_head(site, volume, &entry).await?;
+            check_previous_head(site, volume, &entry, *base_layer_id).await?;
         }
         if entry.size_bytes < header.size_bytes {
             let size_bytes = header.size_bytes;
@@ -185,19 +185,20 @@ impl SnapshotTarget<'_> {
     }
 }
 
-/// Refuses to replace a head that has writes which no snapshot keeps. `previous` is the entry from which
+/// Refuses to replace a head that has writes which no permanent snapshot keeps. `previous` is the entry from which
 /// the receive was planned, and `current` the one after its start.
 async fn check_previous_head(
     site: &Site,
     previous: &VolumeEntry,
     current: &VolumeEntry,
+    base_layer_id: Option<LayerId>,
 ) -> Result<()> {
     let VolumeEntry { volume_id, ref name, head_layer_id, size_bytes, .. } = *previous;
     ensure!(
         current.receive.as_ref().and_then(|it| it.rollback_layer_id) == Some(head_layer_id),
         "another command has changed volume {name:?} meanwhile"
     );
-    let snapshot = find_snapshot_below_head(previous);
+    let snapshot = find_permanent_snapshot(previous, base_layer_id);
     let base = snapshot.map_or(DifferenceBase::Zeros, |it| DifferenceBase::Snapshot(it.layer_id));
     let size_bytes = compute_device_bytes(size_bytes.max(current.size_bytes));
     let mut differences =
@@ -206,14 +207,19 @@ async fn check_previous_head(
         return Ok(());
     }
     bail!(
-        "volume {name:?} was written after its latest snapshot; keep those writes with `qblock snapshot \
+        "volume {name:?} was written after its latest snapshot, not counting those that a mirror or schedule \
+         deletes; keep those writes with `qblock snapshot \
          create`, or discard them with `qblock snapshot revert`, and run the command again"
     )
 }
 
-/// Returns the first snapshot that a read of the head passes.
-fn find_snapshot_below_head(volume: &VolumeEntry) -> Option<&Snapshot> {
+/// Returns the first snapshot below the head that is the stream's base, or that only a user deletes.
+fn find_permanent_snapshot(
+    volume: &VolumeEntry,
+    base_layer_id: Option<LayerId>,
+) -> Option<&Snapshot> {
     (volume.iter_live_snapshots())
+        .filter(|it| it.creator == SnapshotCreator::User || Some(it.layer_id) == base_layer_id)
         .filter(|snapshot| volume.is_in_chain(snapshot.layer_id, volume.head_layer_id))
         .last()
 }

@@ -7,16 +7,11 @@ from separate_processes import run_command, wait_until
 from sites import run_with_sites
 
 
-def stop_all_processes(site):
-    for name in reversed(site.list_names()):
-        site.stop_process(name)
-
-
 def iter_failures(first, second):
     first.create_disk("disk", 1)
     second.run_cycle(first)
     directories = [f"{first.directory}/{name}" for name in first.list_names("controller") + first.list_names("node")]
-    stop_all_processes(first)
+    first.stop_all_processes()
     for directory in directories:
         run_command("cp", "-a", directory, f"{directory}.backup")
     first.start_all_processes()
@@ -24,7 +19,7 @@ def iter_failures(first, second):
     first.run_qblock("snapshot", "create", "disk@later")
     first.write_value("disk", 3)
     second.run_cycle(first)
-    stop_all_processes(first)
+    first.stop_all_processes()
     for directory in directories:
         shutil.rmtree(directory)
         os.rename(f"{directory}.backup", directory)

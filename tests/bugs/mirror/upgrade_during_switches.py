@@ -5,22 +5,7 @@ QBLOCK_0_3_0 names that release's executable.
 
 import os
 
-from separate_processes import wait_until
 from sites import POOL_NAME, run_with_sites
-
-CURRENT_BINARY = os.environ["QBLOCK"]
-
-
-def restart_with_current_binary(site):
-    for name in reversed(site.list_names()):
-        site.stop_process(name)
-    site.binary = CURRENT_BINARY
-    site.start_all_processes()
-
-
-def finalize_upgrade(site):
-    if not wait_until(lambda: site.run_qblock("upgrade", "finalize", "--yes", check=False).returncode == 0, 120):
-        raise RuntimeError("the finalization is refused")
 
 
 def iter_failures(first, second):
@@ -41,10 +26,10 @@ def iter_failures(first, second):
     for site, name in ((first, "demoted"), (first, "forced"), (second, "returning"), (second, "reverted")):
         site.run_when_closed("mirror", "demote", name)
     for site in (first, second):
-        restart_with_current_binary(site)
+        site.restart_with_current_binary()
     for site in (second, first):
         yield "upgrade finalize" not in (second.find_cycle_error(first) or "") and "a cycle runs at version 4"
-        finalize_upgrade(site)
+        site.finalize_upgrade()
 
     yield second.find_cycle_error(first)
     error = first.find_cycle_error(second) or ""

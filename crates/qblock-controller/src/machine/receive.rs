@@ -130,6 +130,9 @@ impl StateMachine {
         volume.snapshots.push(snapshot);
         self.start_layer(&mut volume);
         self.end_receive(&mut volume, keeps_head);
+        if !keeps_head {
+            volume.end_synchronization();
+        }
         volume.is_unwritten_since_receive =
             volume.replica.is_none() && self.cluster().cluster_version() >= ClusterVersion::V5;
         Ok(self.publish_volume(volume))

@@ -12,6 +12,8 @@ pub(super) enum Decision {
     Follow {
         requires_common_head: bool,
     },
+    /// Like `Skip`, but the pool must not count as current.
+    Warn(Conflict),
     Fail(Conflict),
 }
 
@@ -38,6 +40,11 @@ pub(super) enum Conflict {
          latest content"
     )]
     HandedOver,
+    #[error(
+        "it has no replica here, and an earlier release can have handed its source over; delete the source \
+         if it is outdated, or else run `qblock mirror promote --force` there"
+    )]
+    UnknownSuccessor,
 }
 
 /// The facts about the target's cluster on which a decision depends.
@@ -60,8 +67,15 @@ impl Pair<'_> {
         if !source.is_original() && guard!("M1.replica-is-no-source") {
             return self.skip_replica(Conflict::SourceIsReplica, facts);
         }
+        let has_unknown_successor = source.successor.is_none() && source.may_have_handed_over();
         let Some(target) = self.target else {
-            return if self.may_create_replica(facts) { FOLLOW } else { Decision::Skip };
+            return match self.may_create_replica(facts) {
+                true => FOLLOW,
+                false if has_unknown_successor && !facts.is_trashed => {
+                    Decision::Warn(Conflict::UnknownSuccessor)
+                }
+                false => Decision::Skip,
+            };
         };
         let Some(role) = target.get_role() else {
             // After a planned switch, the mirror of the other direction takes over.
@@ -82,12 +96,15 @@ impl Pair<'_> {
                 _ => self.skip_replica(Conflict::HandedOver, facts),
             };
         }
+        // An earlier release has synchronized every site that copied a snapshot after the demotion.
+        if has_unknown_successor
+            && !target.is_demoted()
+            && find_demotion_layer(source).is_some_and(|layer_id| self.has_other_link(layer_id))
+        {
+            return self.skip_replica(Conflict::HandedOver, facts);
+        }
         match role {
-            ReplicaRole::Resyncing
-                if source.successor.is_none() && source.may_have_handed_over() =>
-            {
-                Decision::Fail(Conflict::HandedOver)
-            }
+            ReplicaRole::Resyncing if has_unknown_successor => Decision::Fail(Conflict::HandedOver),
             ReplicaRole::Resyncing => FOLLOW,
             _ if guard!("M1.term-orders-sites") => self.compare_terms(target),
             _ => FOLLOW,

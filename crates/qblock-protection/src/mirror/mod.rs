@@ -12,7 +12,7 @@ mod tasks;
 mod volume;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,7 +62,7 @@ struct Cycle<'a> {
     next_change_time: Cell<Instant>,
     /// The source's volumes whose task has failed.
     failed_volume_ids: RefCell<BTreeSet<VolumeId>>,
-    /// Why the copied volumes can be outdated. The pool's record shows them as the cycle's error.
+    /// Why volumes that have not failed can be outdated. The pool's record shows them as the cycle's error.
     warnings: RefCell<Vec<String>>,
 }
 
@@ -149,17 +149,28 @@ impl Cycle<'_> {
         {
             self.record_cycle(None).await?;
         }
-        let tasks = self.list_tasks();
         let (mut errors, mut volume_count) = (Vec::new(), 0);
+        let tasks = self.list_tasks(&mut errors);
         for (&volume_id, task) in &tasks {
             errors.extend(self.assign_name(volume_id, task).await.err());
         }
         // A parent precedes its clones.
         for ancestor_count in BTreeSet::from_iter(tasks.values().map(|task| task.ancestor_count)) {
-            let tasks = tasks.iter().filter(|(_, task)| task.ancestor_count == ancestor_count);
-            let copies =
-                stream::iter(tasks).map(|(&volume_id, task)| self.run_task(volume_id, task));
-            let mut copies = copies.buffer_unordered(MAX_CONCURRENT_VOLUMES);
+            // The tasks of one lineage share a replica, so they run in turn.
+            let mut lineages = BTreeMap::<_, Vec<_>>::new();
+            for (&volume_id, task) in
+                tasks.iter().filter(|(_, it)| it.ancestor_count == ancestor_count)
+            {
+                lineages.entry(task.lineage_id).or_default().push((volume_id, task));
+            }
+            let mut lineages = Vec::from_iter(lineages.into_values());
+            lineages.sort_by_key(|tasks| tasks[0].0);
+            let copies = stream::iter(lineages).map(|tasks| {
+                stream::iter(tasks)
+                    .then(|(volume_id, task)| self.run_task(volume_id, task))
+                    .collect::<Vec<_>>()
+            });
+            let mut copies = copies.buffer_unordered(MAX_CONCURRENT_VOLUMES).flat_map(stream::iter);
             while let Some(result) = copies.next().await {
                 match result {
                     Ok(is_copied) => volume_count += usize::from(is_copied),

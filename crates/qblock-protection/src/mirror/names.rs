@@ -30,11 +30,14 @@ impl Cycle<'_> {
             return Ok(());
         }
         let rename_replicas = async |entries: &mut Entries<'_>| {
-            // An outdated source has an outdated name.
+            // A source that is outdated or has diverged gives no name.
             let is_source = match entries.target {
-                Some(_) => {
-                    matches!(entries.decide_direction(task.is_parent()), Decision::Follow { .. })
-                }
+                Some(_) => match entries.decide_direction(task.is_parent()) {
+                    Decision::Follow { requires_common_head } => {
+                        !requires_common_head || entries.has_common_head().await?
+                    }
+                    _ => false,
+                },
                 None => self.needs_new_replica(volume_id, task),
             };
             if is_source && is_misnamed(entries) {

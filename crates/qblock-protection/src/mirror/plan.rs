@@ -128,9 +128,18 @@ impl<'a> Pair<'a> {
         self.iter_target_snapshots().any(|snapshot| self.is_own(snapshot))
     }
 
-    /// Returns whether a cycle of any link has done so.
-    pub fn is_target_followed(&self) -> bool {
-        self.iter_target_snapshots().any(|snapshot| snapshot.creator == SnapshotCreator::Mirror)
+    /// Returns whether the copy of the parent snapshot at `layer_id` may replace the replica's head. That must
+    /// equal an earlier parent, and be of no concern to a mirror that follows the volume.
+    pub fn may_advance_parent_head(&self, layer_id: LayerId) -> bool {
+        let Some(target) = self.target else { return true };
+        let damaged_copies =
+            self.damaged_copies.iter().map(|(&copy_id, &source_id)| (source_id, copy_id));
+        let mut layer_ids =
+            self.iter_copies().map(|(id, copy)| (id, copy.layer_id)).chain(damaged_copies);
+        let is_earlier =
+            layer_ids.any(|(id, copy_id)| id <= layer_id && target.is_replica_of_snapshot(copy_id));
+        (is_earlier || !guard!("M6.parent-keeps-later-head"))
+            && self.iter_target_snapshots().all(|it| it.creator != SnapshotCreator::Mirror)
     }
 
     /// Returns whether the source lacks the latest mirror snapshot that the replica has received.
@@ -139,9 +148,11 @@ impl<'a> Pair<'a> {
             .is_some_and(|snapshot| snapshot.origin.is_some() && !self.has_original(snapshot))
     }
 
-    /// Returns whether a mirror into a third cluster has taken a snapshot of the source.
-    pub fn has_other_link(&self) -> bool {
-        (self.source.iter_live_snapshots()).any(|it| {
+    /// Returns whether a mirror into a third cluster has taken a snapshot of the source from `first_layer_id` on.
+    pub fn has_other_link(&self, first_layer_id: LayerId) -> bool {
+        let mut snapshots =
+            self.source.iter_live_snapshots().filter(|it| it.layer_id >= first_layer_id);
+        snapshots.any(|it| {
             it.creator == SnapshotCreator::Mirror && it.origin.is_none() && !self.is_own(it)
         })
     }
@@ -225,7 +236,7 @@ impl<'a> Pair<'a> {
     }
 
     /// Returns whether the replica already has a later snapshot than the source's at `layer_id`.
-    pub fn has_later_copy(&self, layer_id: LayerId) -> bool {
+    fn has_later_copy(&self, layer_id: LayerId) -> bool {
         self.copies.range(layer_id..).next().is_some()
     }
 

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qblock_protocol::{LayerId, VolumeId};
+use anyhow::{Error, anyhow};
+use qblock_protocol::{LayerId, VolumeEntry, VolumeId};
 
 use super::Cycle;
 use super::decision::Decision;
@@ -11,6 +12,7 @@ use crate::site::is_present;
 /// What a cycle needs of one volume of the source.
 #[derive(Default)]
 pub(super) struct Task {
+    pub lineage_id: u64,
     pub is_in_pool: bool,
     /// The snapshots that have clones among the other tasks.
     pub parent_layer_ids: BTreeSet<LayerId>,
@@ -26,26 +28,41 @@ impl Task {
 }
 
 impl Cycle<'_> {
-    pub(super) fn list_tasks(&self) -> BTreeMap<VolumeId, Task> {
+    /// Adds an error for each volume of the pool that needs a task and can have none.
+    pub(super) fn list_tasks(&self, errors: &mut Vec<Error>) -> BTreeMap<VolumeId, Task> {
         let (state, mut tasks) = (self.source.get_state(), BTreeMap::<_, Task>::new());
         let volumes = || state.iter_volumes().filter(|it| is_present(it) && !it.is_incomplete);
-        let originals = volumes().filter(|volume| volume.is_original());
-        let lineage_ids =
-            BTreeSet::from_iter(originals.map(|it| it.compute_lineage_id(self.source.cluster_id)));
+        // The trash can have returned further volumes of a lineage. Only the latest one can have the replica.
+        let get_lineage_id =
+            |volume: &VolumeEntry| volume.compute_lineage_id(self.source.cluster_id);
+        let mut ordered = Vec::from_iter(volumes());
+        ordered.sort_by_key(|volume| (volume.is_original(), volume.get_promotion_count()));
+        let latest = BTreeMap::from_iter(ordered.into_iter().map(|it| (get_lineage_id(it), it)));
         for volume in volumes().filter(|it| it.pool.as_ref() == Some(&self.mirror.pool_name)) {
-            // A replica is no source. Beside an original of its lineage, it does not explain a skipped one either.
-            if !volume.is_original() {
-                if !lineage_ids.contains(&volume.compute_lineage_id(self.source.cluster_id)) {
-                    tasks.entry(volume.volume_id).or_default().is_in_pool = true;
+            let latest = latest[&get_lineage_id(volume)];
+            if latest.volume_id != volume.volume_id {
+                if volume.is_original() && volume.has_latest_content() {
+                    errors.push(anyhow!(
+                        "cannot mirror volume {:?}: it is an earlier branch of {:?}, which has the replica; \
+                         delete it or move it out of the pool, and mirror a clone of it instead",
+                        volume.name,
+                        latest.name
+                    ));
                 }
                 continue;
             }
             tasks.entry(volume.volume_id).or_default().is_in_pool = true;
+            if !volume.is_original() {
+                continue;
+            }
             let mut next_parent = volume.parent;
             while let Some(parent) = next_parent {
                 tasks.entry(parent.volume_id).or_default().parent_layer_ids.insert(parent.layer_id);
                 next_parent = state.get_volume(parent.volume_id).and_then(|it| it.parent);
             }
+        }
+        for (&volume_id, task) in &mut tasks {
+            task.lineage_id = state.get_volume(volume_id).map_or(0, |it| get_lineage_id(it));
         }
         // A clone has a higher identifier than its parent.
         let parents = tasks.keys().filter_map(|&id| Some((id, state.get_volume(id)?.parent?)));
@@ -72,7 +89,8 @@ impl Cycle<'_> {
         // Another cycle's first copy can still fail.
         entries.target.take_if(|target| target.is_incomplete);
         entries.target.is_none()
-            && ((task.is_in_pool && entries.decide_direction(task.is_parent()) != Decision::Skip)
+            && ((task.is_in_pool
+                && matches!(entries.decide_direction(task.is_parent()), Decision::Follow { .. }))
                 || (!task.required_layer_ids.is_empty() && entries.may_receive_parent()))
     }
 }

@@ -62,9 +62,16 @@ impl Entries<'_> {
         }
         match self.decide_direction(task.is_parent()) {
             Decision::Skip => return Ok(false),
-            Decision::Fail(conflict) => bail!(conflict),
+            Decision::Warn(conflict) => {
+                self.add_warning(conflict);
+                return Ok(false);
+            }
+            Decision::Fail(conflict) => return self.report_conflict(conflict).await,
             Decision::Follow { requires_common_head } => {
-                self.adopt_term(requires_common_head).await?
+                if requires_common_head && !self.has_common_head().await? {
+                    return self.report_conflict(Conflict::Diverged).await;
+                }
+                self.adopt_term(requires_common_head).await?;
             }
         }
         let condition = MirrorCondition::from_source(&self.source);
@@ -88,18 +95,41 @@ impl Entries<'_> {
         Ok(true)
     }
 
+    /// Fails. The source no longer confirms a synchronized replica, so that then needs a forced promotion.
+    async fn report_conflict(&self, conflict: Conflict) -> Result<bool> {
+        let link_id = self.cycle.link_id;
+        if let Some(target) = &self.target
+            && target.replica == Some(Replica { role: ReplicaRole::Synchronized, link_id })
+            && guard!("M4.conflict-ends-synchronization")
+        {
+            let (term, retained_layer_ids) = (target.term, Vec::new());
+            self.run_at_target(ProtectionCommand::AdoptTerm { term, link_id, retained_layer_ids })
+                .await?;
+        }
+        bail!(conflict)
+    }
+
+    fn add_warning(&self, conflict: Conflict) {
+        let message = format!("cannot keep volume {:?} current: {conflict}", self.source.name);
+        self.cycle.warnings.borrow_mut().push(message);
+    }
+
+    fn is_adopted(&self) -> bool {
+        let following = Replica { role: ReplicaRole::Following, link_id: self.cycle.link_id };
+        self.target
+            .as_ref()
+            .is_some_and(|it| (it.replica, it.term) == (Some(following), self.source.term))
+    }
+
     /// Makes an existing replica follow the source's term.
-    async fn adopt_term(&mut self, requires_common_head: bool) -> Result<()> {
+    async fn adopt_term(&mut self, is_other_branch: bool) -> Result<()> {
         let (term, link_id) = (self.source.term, self.cycle.link_id);
         let following = Some(Replica { role: ReplicaRole::Following, link_id });
-        let Some(target) = self.target.clone() else { return Ok(()) };
-        if (target.replica, target.term) == (following, term) {
+        let Some(target) = self.target.clone().filter(|_| !self.is_adopted()) else {
             return Ok(());
-        }
-        ensure!(!requires_common_head || self.has_common_head().await?, Conflict::Diverged);
+        };
         // The source can lack a snapshot because it has never had it, or has lost it.
-        let is_other_history =
-            requires_common_head || target.get_role() == Some(ReplicaRole::Resyncing);
+        let is_other_history = is_other_branch || target.get_role() == Some(ReplicaRole::Resyncing);
         let retained_layer_ids = match is_other_history && guard!("M4.other-branch-keeps-snapshots")
         {
             true => self.create_pair().list_layers_without_original(),
@@ -116,7 +146,7 @@ impl Entries<'_> {
     }
 
     /// Returns whether the replica's head equals a snapshot that the source has with the same content.
-    async fn has_common_head(&self) -> Result<bool> {
+    pub async fn has_common_head(&self) -> Result<bool> {
         let target = self.get_target()?;
         let Some(layer_id) = self.create_pair().find_common_head_base() else { return Ok(false) };
         if target.is_replica_of_snapshot(layer_id) {
@@ -158,15 +188,13 @@ impl Entries<'_> {
     async fn hand_over(&self) -> Result<()> {
         let (source, pair) = (&self.source, self.create_pair());
         if pair.is_handed_to_third_site() {
-            let message =
-                format!("volume {:?} is copied, but {}", source.name, Conflict::HandedOver);
-            self.cycle.warnings.borrow_mut().push(message);
+            self.add_warning(Conflict::HandedOver);
             return Ok(());
         }
         // With several second sites, the operator selects the successor.
         let is_selected = self.cycle.mirror.is_single_cycle
             || source.successor.is_some()
-            || !pair.has_other_link();
+            || !pair.has_other_link(LayerId::ZERO);
         let successor = self.collect_facts(false).successor;
         let Some(successor) = successor.filter(|_| source.is_demoted() && is_selected) else {
             return Ok(());
@@ -196,8 +224,7 @@ impl Entries<'_> {
             {
                 continue;
             }
-            // Only the mirror that follows a volume may change a head that it has copied.
-            let keeps_head = pair.has_later_copy(layer_id) || pair.is_target_followed();
+            let keeps_head = !pair.may_advance_parent_head(layer_id);
             self.free_snapshot_names().await?;
             self.copy_snapshot(layer_id, keeps_head).await?;
             self.reload_entries().await?;

@@ -53,3 +53,20 @@ fn copies_clone_whole_whose_replica_would_exceed_depth_limit() {
         assert_eq!((second.get_entry(&name).parent, second.read_value(&name).await), (None, 1));
     });
 }
+
+#[test]
+fn keeps_head_of_synchronized_replica_without_snapshots_while_it_copies_parent() {
+    run_sites(async |[first, second]| {
+        first.create_snapshot("disk", "old").await;
+        first.write_value("disk", 2).await;
+        first.demote_disk().await;
+        second.run_cycle(first).await.unwrap();
+        second.delete_all_snapshots("disk").await;
+        first.create_clone("disk", "old", "clone").await;
+
+        second.run_cycle(first).await.unwrap();
+
+        assert_eq!([second.read_value("disk").await, second.read_value("clone").await], [2, 1]);
+        second.promote_disk(false).await.unwrap();
+    });
+}

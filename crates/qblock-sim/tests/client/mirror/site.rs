@@ -150,6 +150,12 @@ impl Site {
         .await;
     }
 
+    pub async fn delete_all_snapshots(&self, name: &str) {
+        for snapshot in &self.get_entry(name).snapshots {
+            self.delete_snapshot(name, &snapshot.name).await;
+        }
+    }
+
     pub async fn write_value(&self, name: &str, value: u8) {
         let volume = self.open_volume(name).await;
         volume.write(0, vec![value; BLOCK as usize].into()).await.unwrap();

@@ -67,6 +67,20 @@ fn ends_synchronization_after_forced_cancellation_although_copy_fails() {
 }
 
 #[test]
+fn ends_synchronization_after_forced_cancellation_without_common_snapshot() {
+    run_sites(async |[first, second]| {
+        first.demote_disk().await;
+        second.run_cycle(first).await.unwrap();
+        first.promote_disk(true).await.unwrap();
+        first.delete_all_snapshots("disk").await;
+
+        assert_fails(second.run_cycle(first).await, "diverged");
+
+        assert_fails(second.promote_disk(false).await, "later writes");
+    });
+}
+
+#[test]
 fn does_not_recreate_volume_that_successor_has_deleted() {
     run_sites(async |[first, second]| {
         second.switch_from(first).await;
@@ -95,6 +109,48 @@ fn synchronizes_no_second_replica_that_returns_from_trash() {
         assert_fails(second.run_cycle(first).await, "handed over");
 
         assert_fails(second.promote_disk(false).await, "later writes");
+    });
+}
+
+#[test]
+fn ignores_former_source_that_returns_from_trash() {
+    run_sites(async |[first, second]| {
+        first
+            .change_pool(PoolCommand::SetTrashRetention { retention: Duration::from_hours(1) })
+            .await;
+        second.switch_from(first).await;
+        let trash_name = format!("disk/trash-{}", first.get_entry("disk").volume_id);
+        first.delete_volume("disk").await;
+        first.switch_from(second).await;
+        let restore = ProtectionCommand::Restore { name: "old".into() };
+        first.run_protection_command(&trash_name, restore).await.unwrap();
+        first.write_value("disk", 2).await;
+
+        for _ in 0..2 {
+            second.run_cycle(first).await.unwrap();
+        }
+
+        first
+            .run_protection_command("old", ProtectionCommand::Promote { is_forced: true })
+            .await
+            .unwrap();
+        assert_fails(second.run_cycle(first).await, "earlier branch");
+        assert_eq!(second.read_value("disk").await, 2);
+    });
+}
+
+#[test]
+fn keeps_name_of_diverged_volume() {
+    run_sites(async |[first, second]| {
+        second.run_cycle(first).await.unwrap();
+        second.promote_disk(true).await.unwrap();
+        second.change_volume("disk", VolumeCommand::Rename { new_name: "drill".into() }).await;
+        first.write_value("disk", 2).await;
+        first.demote_disk().await;
+
+        assert_fails(first.run_cycle(second).await, "diverged");
+
+        assert_eq!(first.read_value("disk").await, 2);
     });
 }
 
