@@ -132,11 +132,10 @@ fn classify_admin_error(error: &AdminError) -> ErrorCode {
         | E::ChangeNotStored { .. }
         | E::DeletionPending
         | E::FenceFailed { is_committed: true, .. }
+        | E::FenceFailed { revert_progress: Some(_), .. }
+        | E::RevertUnfinished { .. }
         | E::NodesNotConfirmed { .. }
         | E::RebuildFailed { .. } => ErrorCode::OutcomeUnknown,
-        E::FenceFailed { locked_names, .. } if !locked_names.is_empty() => {
-            ErrorCode::OutcomeUnknown
-        }
         E::FenceFailed { .. }
         | E::ControllersUnavailable { .. }
         | E::BlockUnknown { .. }

@@ -107,8 +107,18 @@ impl Client {
     /// that. Only one process has a gateway's name, so it has ended.
     fn find_predecessor_entry(&self, volume_id: VolumeId) -> Option<Arc<VolumeEntry>> {
         let entry = self.context().get_volume(volume_id).ok()?;
-        let is_predecessor =
-            |holder: &Holder| holder.name == self.holder().name && holder != self.holder();
+        // A reader under the volume's former name is on another worker than its writer.
+        let is_sibling = |holder: &Holder| {
+            self.context().config.sibling_session_ids.as_ref().is_some_and(|session_ids| {
+                session_ids
+                    .lock()
+                    .expect("an insertion does not panic")
+                    .contains(&holder.session_id)
+            })
+        };
+        let is_predecessor = |holder: &Holder| {
+            holder.name == self.holder().name && holder != self.holder() && !is_sibling(holder)
+        };
         (self.context().is_gateway()
             && entry.has_reserved_epoch
             && !entry.is_epoch_reserved

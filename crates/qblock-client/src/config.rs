@@ -1,5 +1,7 @@
 //! Parameters of a client.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use qblock_protocol::PAGES_PER_BLOCK;
@@ -36,6 +38,9 @@ pub struct ClientConfig {
     pub name: String,
     /// A client with a gateway's certificate is always of `ClientKind::Gateway`.
     pub kind: ClientKind,
+    /// Shared by the workers of one gateway process, each of which adds its session. None of these is
+    /// taken for an ended process of the same name.
+    pub sibling_session_ids: Option<Arc<Mutex<BTreeSet<u64>>>>,
     pub write_path: WritePath,
     /// A write that changes more pages of a block reads the others and sends the whole block.
     pub max_patch_pages: usize,
@@ -69,6 +74,7 @@ impl Default for ClientConfig {
         Self {
             name: "client".to_owned(),
             kind: ClientKind::default(),
+            sibling_session_ids: None,
             write_path: WritePath::default(),
             max_patch_pages: PAGES_PER_BLOCK - 1,
             space_timeout: SPACE_TIMEOUT,

@@ -41,6 +41,9 @@ impl ClientContext {
     pub fn new(cluster: Rc<Cluster>, config: ClientConfig, session_id: Option<u64>) -> Rc<Self> {
         let random_id = cluster.generate_random();
         let session_id = session_id.unwrap_or(random_id);
+        if let Some(session_ids) = &config.sibling_session_ids {
+            session_ids.lock().expect("an insertion does not panic").insert(session_id);
+        }
         Rc::new(Self {
             holder: Holder { name: config.name.clone(), session_id },
             leader_contact: LeaderContact::new(),

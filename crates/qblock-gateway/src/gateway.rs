@@ -107,6 +107,8 @@ impl Gateway {
             }
         };
         let (shutdown, mut snapshots) = (CancellationToken::new(), snapshots.into_iter());
+        let client_config =
+            ClientConfig { sibling_session_ids: Some(Default::default()), ..config.client.clone() };
         let (workers, starts): (_, Vec<_>) = (0..worker_count)
             .map(|index| {
                 let own = restored
@@ -121,7 +123,7 @@ impl Gateway {
                 );
                 (
                     worker,
-                    spawn_worker(index, startup, config.client.clone(), connect_cluster.clone()),
+                    spawn_worker(index, startup, client_config.clone(), connect_cluster.clone()),
                 )
             })
             .unzip();

@@ -8,7 +8,6 @@ use qblock_client::admin::Admin;
 use qblock_nbd::Address;
 use qblock_protocol::Role;
 use qblock_protocol::labels::is_same_host;
-use qblock_protocol::message::control::ListProcesses;
 use tokio::time::{sleep, timeout};
 
 use crate::process_report::REPORT_INTERVAL;
@@ -76,7 +75,7 @@ fn encode_text(text: &str) -> String {
 ///
 /// Only the latest reports count, so the result is `None` directly after an election.
 pub async fn find_server(admin: &Admin, gateway_name: Option<&str>) -> Option<ServerUri> {
-    if !admin.cluster().may_call::<ListProcesses>() {
+    if !admin.can_list_processes() {
         return None;
     }
     let host_name = read_host_name();
@@ -91,6 +90,11 @@ pub async fn find_server(admin: &Admin, gateway_name: Option<&str>) -> Option<Se
 
 /// Like [`find_server`] for this machine, but waits for the gateways' next reports.
 pub async fn wait_for_local_server(admin: &Admin) -> Result<ServerUri> {
+    ensure!(
+        admin.can_list_processes(),
+        "this certificate cannot list the gateways' listeners, which a gateway's can after `qblock \
+         upgrade finalize`; pass --server"
+    );
     admin.fetch_processes().await?;
     let poll_reports = async {
         loop {

@@ -39,8 +39,9 @@ def list_failures():
         definition = request_migration()
         if "--offline" in sys.argv:
             write_file(f"{cluster.directory}/gateway-1/guest.xml", definition)
-        elif "--crash" in sys.argv:
+        elif "--crash" in sys.argv or "--other-name" in sys.argv:
             call_hook("start", definition=definition).check_returncode()
+        incoming_guest = cluster.open_export(export_name, 1) if "--other-name" in sys.argv else None
         options = {
             "definition": definition if "--offline" in sys.argv else None,
             "guest_name": "copy" if "--other-name" in sys.argv else "guest",
@@ -55,10 +56,10 @@ def list_failures():
             call_hook("release", **options).check_returncode()
 
         cluster.open_export(export_name).pwrite(b"b" * 512, 0)
-        if "--other-name" not in sys.argv:
-            definition = request_migration()
-        call_hook("start", definition=definition).check_returncode()
-        cluster.open_export(export_name, 1).pwrite(b"c" * 512, 0)
+        if not incoming_guest:
+            call_hook("start", definition=request_migration()).check_returncode()
+            incoming_guest = cluster.open_export(export_name, 1)
+        incoming_guest.pwrite(b"c" * 512, 0)
         return []
 
 

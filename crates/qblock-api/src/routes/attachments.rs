@@ -135,9 +135,13 @@ async fn detach_volume(
 ) -> ApiResult<StatusCode> {
     let handler = async move |admin: Admin| {
         let admin = select_volume(&admin, &name, &condition).await?;
-        if let Err(failure) = find_attachment(&admin, &name, &gateway).await {
+        let volume = admin.find_cached_volume(&name).await?;
+        // An ID is also valid on the destination of its transfer.
+        let is_destination =
+            !volume.attachments.is_empty() && volume.find_transfer_to(&gateway).is_some();
+        if !is_destination && let Err(failure) = find_attachment(&admin, &name, &gateway).await {
             // A client that repeats the request takes a 404 for its completion.
-            let volume_id = admin.find_cached_volume(&name).await?.volume_id;
+            let volume_id = volume.volume_id;
             match query.force {
                 true => admin.store_cached_fence(volume_id).await?,
                 false => admin.store_cached_entries(Some(volume_id)).await?,

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use qblock_client::admin::{Admin, TrashedVolume};
+use qblock_client::admin::{Admin, AdminError, TrashedVolume};
 use qblock_protocol::VolumeId;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -74,12 +74,24 @@ async fn restore_volume(
     Body(Restoration { name: Name(name) }): Body<Restoration>,
 ) -> ApiResult<Json<VolumeReport>> {
     let handler = async move |admin: Admin| {
-        let is_restored = (admin.cluster().state().get_volume(volume_id))
-            .is_some_and(|volume| volume.name == name && volume.trash.is_none());
-        match is_restored {
-            true => admin.store_cached_entries(Some(volume_id)).await?,
-            false => admin.restore_volume(volume_id, &name).await?,
+        let is_restored = || {
+            (admin.cluster().state().get_volume(volume_id))
+                .is_some_and(|volume| volume.name == name && volume.trash.is_none())
+        };
+        if !is_restored() {
+            match admin.restore_volume(volume_id, &name).await {
+                Ok(()) => return create_report(&admin, &name).await,
+                // A concurrent request can have restored it.
+                Err(AdminError::Refused(refusal)) => {
+                    admin.merge_leader_state().await?;
+                    if !is_restored() {
+                        return Err(refusal.into());
+                    }
+                }
+                Err(error) => return Err(error.into()),
+            }
         }
+        admin.store_cached_entries(Some(volume_id)).await?;
         create_report(&admin, &name).await
     };
     session.run_handler(handler).await

@@ -148,7 +148,34 @@ impl Admin {
     }
 }
 
-pub(super) fn list_locked_names(volume: &VolumeEntry) -> Vec<String> {
-    let claims = volume.claims.iter().filter(|claim| claim.state == ClaimState::Locked);
-    claims.map(|claim| claim.owner.name.clone()).collect()
+/// What the first step of a forced revert has changed. It stops the writer before the fence.
+#[derive(Clone, Debug)]
+pub struct RevertProgress {
+    locked_names: Vec<String>,
+}
+
+impl RevertProgress {
+    /// Returns `None` if the entry that a revert's fence needs shows no such step.
+    pub(super) fn from_volume(volume: &VolumeEntry) -> Option<Self> {
+        let claims = volume.claims.iter().filter(|claim| claim.state == ClaimState::Locked);
+        let locked_names = Vec::from_iter(claims.map(|claim| claim.owner.name.clone()));
+        // That step ends the holder's attach epoch uncleanly.
+        let is_writer_stopped = volume.unclean_epoch.is_some()
+            && volume.attachments.is_empty()
+            && volume.iter_head_claims().all(|claim| claim.state != ClaimState::Writer);
+        (is_writer_stopped || !locked_names.is_empty()).then_some(Self { locked_names })
+    }
+}
+
+impl fmt::Display for RevertProgress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.locked_names[..] {
+            [] => write!(formatter, "the writer is stopped and any attachment ID is revoked")?,
+            names => write!(
+                formatter,
+                "any attachment ID is revoked, and the gateways {names:?} are locked until `qblock volume unlock`"
+            )?,
+        }
+        write!(formatter, ", but the data is not reverted")
+    }
 }

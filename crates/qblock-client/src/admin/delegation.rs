@@ -1,4 +1,4 @@
-//! The steps of a command that need the nodes, which a controller takes for an operator.
+//! The steps of a command that need the nodes, which a controller takes for an operator or a gateway.
 //!
 //! The nodes trust every client of the block protocol, so they serve no operator. A controller sends
 //! them only what it has fetched from the leader.
@@ -9,10 +9,10 @@ use std::rc::Rc;
 use qblock_audit::Event;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, DelegateAnnouncementCheck, DelegateFence, DelegateFenceOffer,
-    DelegatePush, OpenTarget,
+    DelegatePush, ListProcesses, OpenTarget,
 };
 use qblock_protocol::message::session::NotLeader;
-use qblock_protocol::{GroupId, Method, Revised, StateUpdate, VolumeId};
+use qblock_protocol::{ClusterVersion, GroupId, Method, Revised, Role, StateUpdate, VolumeId};
 use qblock_rpc::{Router, ServerConnection};
 
 use super::push::{FENCE_TIMEOUT, FenceScope};
@@ -81,7 +81,26 @@ impl Admin {
         if node_names.is_empty() {
             return Ok(());
         }
-        Err(AdminError::FenceFailed { node_names, is_committed: true, locked_names: Vec::new() })
+        Err(AdminError::FenceFailed { node_names, is_committed: true, revert_progress: None })
+    }
+
+    /// Returns whether a controller must store this process's changes, because the nodes accept no unsigned
+    /// entry from it. Controllers do that for a gateway from cluster version 5 on.
+    pub(super) fn uses_delegate(&self) -> bool {
+        self.is_operator() || (self.is_gateway() && self.has_version_5())
+    }
+
+    /// Returns whether the controllers answer this process's `ListProcesses`.
+    pub fn can_list_processes(&self) -> bool {
+        self.cluster.may_call::<ListProcesses>() && (!self.is_gateway() || self.has_version_5())
+    }
+
+    fn is_gateway(&self) -> bool {
+        self.own_caller.as_ref().is_some_and(|caller| caller.role == Role::Gateway)
+    }
+
+    fn has_version_5(&self) -> bool {
+        self.cluster.state().cluster_version() >= ClusterVersion::V5
     }
 
     fn select_cached_entries(&self, volume_id: Option<VolumeId>) -> StateUpdate {

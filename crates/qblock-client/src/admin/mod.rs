@@ -39,7 +39,7 @@ use qblock_protocol::message::control::{
     NodeCommand, OpenTarget, PoolStatus, ProcessStatus, ProtectionCommand, TargetIdentity,
     VolumeCommand,
 };
-use qblock_protocol::message::session::FetchState;
+use qblock_protocol::message::session::{FetchState, StoreFence};
 use qblock_protocol::{
     BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, StateUpdate, VolumeEntry, VolumeId,
 };
@@ -47,7 +47,7 @@ use qblock_quorum::{Cluster, ControllersUnavailable};
 use qblock_rpc::{Connection, Refusal, RpcError};
 use tokio::time::sleep;
 
-pub use self::access::{GatewayState, GatewaySummary};
+pub use self::access::{GatewayState, GatewaySummary, RevertProgress};
 pub use self::availability::Availability;
 pub use self::capacity::Capacity;
 pub use self::delegation::add_delegation_routes;
@@ -108,14 +108,15 @@ pub enum AdminError {
         "{}, because some groups have no reachable majority and a gateway that is cut off with them \
          could still use the volume's previous state; start or reconnect {node_names:?}, and run the \
          command again",
-        describe_progress(*.is_committed, .locked_names)
+        describe_progress(*.is_committed, .revert_progress.as_ref())
     )]
     FenceFailed {
         node_names: Vec<String>,
         is_committed: bool,
-        /// The gateways that are locked after the first step of a forced revert.
-        locked_names: Vec<String>,
+        revert_progress: Option<RevertProgress>,
     },
+    #[error("{progress}: {cause}")]
+    RevertUnfinished { progress: RevertProgress, cause: Box<AdminError> },
     #[error(
         "{}; any other named node is confirmed, and `qblock status` lists those that still wait",
         .causes.join("; ")
@@ -208,7 +209,25 @@ impl Admin {
         pool: Option<String>,
     ) -> Result<AdminReply, AdminError> {
         self.check_announcements(&command).await?;
-        let mut request = Administer { pool, ..Administer::new(0, command) };
+        let (request, mut progress) = (Administer { pool, ..Administer::new(0, command) }, None);
+        match (self.complete_request(request, &mut progress).await, progress) {
+            (
+                Err(error @ (AdminError::FenceFailed { .. } | AdminError::OutcomeUnknown { .. })),
+                _,
+            ) => Err(error),
+            (Err(cause), Some(progress)) => {
+                Err(AdminError::RevertUnfinished { progress, cause: cause.into() })
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Sends `request`, and stores the fences that it needs. `revert_progress` outlasts a failure.
+    async fn complete_request(
+        &self,
+        mut request: Administer,
+        revert_progress: &mut Option<RevertProgress>,
+    ) -> Result<AdminReply, AdminError> {
         loop {
             request.request_id = self.cluster.generate_random();
             let reply = match self.send_request(&request).await {
@@ -234,18 +253,24 @@ impl Admin {
                 }
                 return Ok(reply);
             }
-            let volume = update.volumes.first();
-            let locked_names = (volume.filter(|_| is_forced_revert(&request.command)))
-                .map(|volume| access::list_locked_names(volume))
-                .unwrap_or_default();
+            *revert_progress = (update.volumes.iter())
+                .find(|volume| Some(volume.volume_id) == volume_id)
+                .filter(|_| needs_fence && is_forced_revert(&request.command))
+                .and_then(|volume| RevertProgress::from_volume(volume));
             request.stored_fence = fence;
-            let node_names =
-                self.store_command_fence(update.clone(), volume_id, FenceScope::AllGroups).await?;
+            let store_fence =
+                self.store_command_fence(update.clone(), volume_id, FenceScope::AllGroups);
+            let node_names = store_fence.await.map_err(|error| match error {
+                AdminError::ControllersUnavailable { reason } if !needs_fence => {
+                    AdminError::OutcomeUnknown { reason }
+                }
+                error => error,
+            })?;
             if !node_names.is_empty() {
                 return Err(AdminError::FenceFailed {
                     node_names,
                     is_committed: !needs_fence,
-                    locked_names,
+                    revert_progress: revert_progress.clone(),
                 });
             }
             if !needs_fence {
@@ -266,7 +291,9 @@ impl Admin {
         scope: FenceScope,
     ) -> Result<Vec<String>, AdminError> {
         match scope {
-            _ if !self.is_operator() => self.store_fence(update, scope).await,
+            _ if self.cluster.may_call::<StoreFence>() => self.store_fence(update, scope).await,
+            // The new writer's first write pushes the fence (W8).
+            FenceScope::AvailableGroups if !self.uses_delegate() => Ok(Vec::new()),
             FenceScope::AllGroups => self.call_delegate(&DelegateFence { volume_id }).await,
             FenceScope::AvailableGroups => {
                 self.call_delegate(&DelegateFenceOffer { volume_id }).await
@@ -513,13 +540,11 @@ fn is_forced_revert(command: &AdminCommand) -> bool {
 }
 
 /// Describes what a command has changed when its fence fails.
-fn describe_progress(is_committed: bool, locked_names: &[String]) -> String {
-    match (is_committed, locked_names) {
+fn describe_progress(is_committed: bool, revert_progress: Option<&RevertProgress>) -> String {
+    match (is_committed, revert_progress) {
         (true, _) => "the change is recorded but not yet safe".into(),
-        (false, []) => "the command has not run".into(),
-        (false, names) => format!(
-            "the gateways {names:?} are locked until `qblock volume unlock`, but the data is not reverted"
-        ),
+        (false, None) => "the command has not run".into(),
+        (false, Some(progress)) => progress.to_string(),
     }
 }
 

@@ -40,7 +40,7 @@ impl Admin {
         volume_id: Option<VolumeId>,
     ) -> Result<(), AdminError> {
         let is_removal = !command.get_removed_node_names().is_empty();
-        let is_stored = match self.is_operator() {
+        let is_stored = match self.uses_delegate() {
             true => self.call_delegate(&DelegatePush { volume_id }).await.unwrap_or(false),
             false => self.store_change(update, is_removal, FENCE_TIMEOUT).await,
         };

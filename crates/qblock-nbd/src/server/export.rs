@@ -65,7 +65,8 @@ impl SessionParameters {
         } else {
             export_flag::SEND_TRIM | export_flag::SEND_WRITE_ZEROES | export_flag::SEND_FAST_ZERO
         };
-        if self.export.allows_multi_conn {
+        // A client that is disconnected for its other connection's write must not open several.
+        if self.export.allows_multi_conn && (self.export.is_read_only || !self.is_replaceable()) {
             flags |= export_flag::CAN_MULTI_CONN;
         }
         if self.has_structured_replies {

@@ -144,6 +144,43 @@ fn reports_repeated_forced_detach_as_complete_only_once_its_fence_is_stored() {
 }
 
 #[test]
+fn gives_overlapping_repetitions_result_of_one_request() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --gateways 2");
+    let api = ApiClient::from_socket(&cluster);
+    let send_repeatedly = |request: &str| {
+        thread::scope(|scope| {
+            let threads = [(); 4].map(|()| scope.spawn(|| api.send_with_headers(request, &[]).0));
+            let statuses = threads.map(|thread| thread.join().unwrap());
+            let is_success = |status| matches!(status, &(200 | 201));
+            assert!(statuses.iter().all(is_success), "request={request} statuses={statuses:?}");
+        })
+    };
+    send_repeatedly("PUT /v1/pools/show");
+    send_repeatedly(r#"PATCH /v1/pools/show {"trash_retention_seconds":86400}"#);
+    send_repeatedly(
+        r#"PUT /v1/schedules/daily {"pool":"show","period_seconds":86400,"keep_count":2}"#,
+    );
+    send_repeatedly(r#"PUT /v1/volumes/disk {"size_bytes":1048576,"pool":"show"}"#);
+    let volume_id = api.send_request("GET /v1/volumes/disk", 200)["volume_id"].take();
+    for _ in 0..5 {
+        api.send_request("DELETE /v1/volumes/disk", 204);
+        send_repeatedly(&format!(r#"POST /v1/trash/{volume_id}/restore {{"name":"disk"}}"#));
+    }
+    for request in [
+        "PUT /v1/volumes/disk/snapshots/v1",
+        r#"PUT /v1/volumes/clone {"parent":"disk@v1"}"#,
+        r#"PATCH /v1/volumes/disk {"size_bytes":2097152,"reconnect":true,"protected":true}"#,
+        "PUT /v1/volumes/disk/attachments/gateway-0",
+        r#"POST /v1/volumes/disk/transfer {"to":"gateway-1"}"#,
+    ] {
+        send_repeatedly(request);
+    }
+
+    // The ID is valid there, so a 404 would confirm a revocation that has not happened.
+    api.assert_fails("DELETE /v1/volumes/disk/attachments/gateway-1", 409, "in_use");
+}
+
+#[test]
 fn creates_each_clone_once_while_leader_is_killed() {
     const CLIENT_COUNT: usize = 4;
     const CLONES_PER_CLIENT: usize = 10;

@@ -52,6 +52,8 @@ fn acts_on_bare_name_only_at_listener_of_its_gateway() {
     assert!(run_hook(&cluster, EXECUTABLE, "migrate", FOREIGN_HOST));
     assert_eq!(get_destination(), Value::Null);
     assert!(run_hook(&cluster, EXECUTABLE, "migrate", &gateway_host));
+    // Without a connection there, the transfer would expire.
+    let _destination = cluster.open_volume(1, "quickstart");
     assert!(run_hook(&cluster, EXECUTABLE, "release", FOREIGN_HOST));
     assert_eq!(get_destination(), "gateway-1");
     assert!(run_hook(&cluster, EXECUTABLE, "release", &gateway_host));

@@ -67,7 +67,7 @@ define_methods! {
     102: GetStatus => ControlReply<ClusterStatus>, [Admin, Controller, Gateway, Monitor];
     103: Administer => ControlReply<AdminReply>, [Admin, Gateway];
     104: ReportProcess => ControlReply<ControllerList>, [Admin, Controller, Node, Gateway, Monitor];
-    105: ListProcesses => ControlReply<Vec<ProcessStatus>>, [Admin, Monitor];
+    105: ListProcesses => ControlReply<Vec<ProcessStatus>>, [Admin, Gateway, Monitor];
     106: ListPools => ControlReply<Vec<PoolStatus>>, [Admin, Monitor, Operator];
     107: ProbeControllerDisk => bool, [Admin];
     108: GetRateWindow => ControlReply<Option<u64>>, [Admin, Monitor];
@@ -102,10 +102,10 @@ define_methods! {
 
     400: AdministerWithOptions => ControlReply<AdminReply>, [Admin, Operator];
     401: RecordAction => ControlReply<()>, [Admin, Gateway, Monitor, Operator];
-    402: DelegatePush => ControlReply<bool>, [Operator];
+    402: DelegatePush => ControlReply<bool>, [Gateway, Operator];
     403: DelegateFence => ControlReply<Vec<String>>, [Operator];
     404: DelegateAnnouncementCheck => ControlReply<BTreeSet<String>>, [Operator];
-    405: DelegateFenceOffer => ControlReply<Vec<String>>, [Operator];
+    405: DelegateFenceOffer => ControlReply<Vec<String>>, [Gateway, Operator];
 
     470: AdministerMirror => ControlReply<AdminReply>, [Admin];
 }
