@@ -3,7 +3,7 @@
 
 A full copy-on-write filesystem refuses such writes. strace does the same to node-0's store.data
 during one client write. Afterwards, the node must serve again without a restart.
---all-nodes injects the error on every node, and expects a read to succeed meanwhile.
+--all-nodes injects the error on every node, and expects reads to succeed meanwhile.
 --control injects no error.
 """
 
@@ -22,13 +22,16 @@ os.environ["QBLOCK_DISK_BACKEND"] = "thread_pool"
 
 
 def read_from_full_nodes(connection):
-    # An idle node writes to its disk within 20 s.
+    # An idle node writes to its disk within 20 s, or later on a loaded machine.
     time.sleep(25)
     connection.socket.settimeout(10)
-    try:
-        error, _ = connection.send_request("read", 0, 16)
-    except OSError:
-        error = "no reply"
+    deadline, error = time.monotonic() + 120, None
+    while not error and time.monotonic() < deadline:
+        try:
+            error, _ = connection.send_request("read", 0, 16)
+        except OSError:
+            error = "no reply"
+        time.sleep(1)
     return not error, f"the read from full nodes got {error or 'its data'}"
 
 

@@ -9,7 +9,8 @@ node-1's credentials directory is read-only, and its data is elsewhere. All node
 import os
 import sys
 
-from separate_processes import MIB, Cluster, run_command, run_scenario, wait_until
+from repeated_scenario import run_repeatedly
+from separate_processes import MIB, Cluster, run_command, wait_until
 
 TIMEOUT_SECONDS = 40
 
@@ -42,4 +43,4 @@ def list_failures():
         return [f"node-0 is not drained after {TIMEOUT_SECONDS} s"]
 
 
-run_scenario(list_failures)
+run_repeatedly(list_failures)

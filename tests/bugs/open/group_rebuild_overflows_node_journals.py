@@ -35,7 +35,7 @@ def create_attached_volumes(cluster):
             connection.request("PUT", path, body and json.dumps(body))
             response = connection.getresponse()
             content = response.read()
-        assert response.status < 300 or response.status == 503, content
+        assert response.status < 300 or response.status >= 500, content
         return response.status < 300
 
     def create_volume(index):

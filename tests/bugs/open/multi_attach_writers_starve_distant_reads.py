@@ -1,7 +1,7 @@
 """Two writers of a multi-attach volume starve a reader whose round trip exceeds the interval between their hand-overs.
 
-gateway-0 and gateway-1 write 4 KiB at depth 1. `snapshot send` reaches the nodes with a round trip of 400 ms, and reads
-a snapshot of 1 MiB, which nobody writes. It must end within 40 s. Requires nftables.
+gateway-0 and gateway-1 write 4 KiB at depth 1. `snapshot send` reaches the nodes with a round trip of 600 ms, and reads
+a snapshot of four blocks, which nobody writes. It must end within 40 s. Requires nftables.
 
 --control has only one writer.
 """
@@ -14,10 +14,11 @@ import threading
 import nbd
 from delay_proxy import DelayProxy
 from guest_requests import open_attachment, write_stripes
-from separate_processes import MIB, Cluster, print_progress, run_command, run_scenario
+from repeated_scenario import run_repeatedly
+from separate_processes import MIB, Cluster, print_progress, run_command
 
 WRITER_COUNT = 1 if "--control" in sys.argv else 2
-DISTANT_GROUP_ID, ROUND_TRIP_SECONDS, TIMEOUT_SECONDS = 4242, 0.4, 40
+DISTANT_GROUP_ID, ROUND_TRIP_SECONDS, TIMEOUT_SECONDS = 4242, 0.6, 40
 
 
 def delay_distant_processes(cluster):
@@ -56,4 +57,4 @@ def list_failures():
         return [f"snapshot send did not succeed: {result.stderr[-300:]}"] if result.returncode else []
 
 
-run_scenario(list_failures)
+run_repeatedly(list_failures, run_count=12)

@@ -11,7 +11,8 @@ import sys
 
 from delay_proxy import DelayProxy
 from guest_requests import write_stripes
-from separate_processes import MIB, Cluster, print_progress, run_scenario, wait_until
+from repeated_scenario import run_repeatedly
+from separate_processes import MIB, Cluster, print_progress, wait_until
 
 BLOCK_COUNT, ROUND_TRIP_SECONDS, TIMEOUT_SECONDS = 800, 0.1, 30
 
@@ -39,4 +40,4 @@ def list_failures():
         return [f"{count_purged_records(cluster)} of {BLOCK_COUNT} tombstones were purged after {TIMEOUT_SECONDS} s"]
 
 
-run_scenario(list_failures)
+run_repeatedly(list_failures)

@@ -14,7 +14,8 @@ import sys
 from async_nbd import Connection
 from gateway_reload import reload_gateway
 from preconditions import PreconditionError, repeat_setup
-from separate_processes import MIB, Cluster, print_progress, run_scenario
+from repeated_scenario import run_repeatedly
+from separate_processes import MIB, Cluster, print_progress
 
 VOLUME_COUNT, DEPTH = 4, 8
 RELEASE_SECONDS = 20
@@ -69,4 +70,4 @@ def list_failures():
         return asyncio.run(check_space(cluster, port))
 
 
-run_scenario(list_failures)
+run_repeatedly(list_failures)

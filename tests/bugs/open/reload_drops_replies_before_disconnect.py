@@ -15,7 +15,8 @@ import nbd
 from gateway_reload import reload_gateway
 from guest_requests import describe_failure
 from preconditions import PreconditionError, repeat_setup
-from separate_processes import MIB, Cluster, run_scenario, wait_until
+from repeated_scenario import run_repeatedly
+from separate_processes import MIB, Cluster, wait_until
 
 
 @repeat_setup
@@ -38,4 +39,4 @@ def list_failures():
         return []
 
 
-run_scenario(list_failures)
+run_repeatedly(list_failures)

@@ -13,7 +13,8 @@ import sys
 
 from guest_requests import describe_failure, open_attachment, start_write, write_stripes
 from preconditions import PreconditionError, repeat_setup
-from separate_processes import MIB, Cluster, run_scenario, wait_until
+from repeated_scenario import run_repeatedly
+from separate_processes import MIB, Cluster, wait_until
 
 IS_MULTI_ATTACH = "--multi-attach" in sys.argv
 NODE_COUNT, REQUEST_STRIPE_COUNT, STRIPE_COUNT = (6, 1, 16) if IS_MULTI_ATTACH else (12, 33, 96)
@@ -60,4 +61,4 @@ def list_failures():
         return [f"{request} got {failure}"] if failure else []
 
 
-run_scenario(list_failures)
+run_repeatedly(list_failures)
