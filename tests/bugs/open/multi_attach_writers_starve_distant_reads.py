@@ -15,7 +15,7 @@ import nbd
 from delay_proxy import DelayProxy
 from guest_requests import open_attachment, write_stripes
 from repeated_scenario import run_repeatedly
-from separate_processes import MIB, Cluster, print_progress, run_command
+from separate_processes import MIB, Cluster, print_progress, run_command, wait_until
 
 WRITER_COUNT = 1 if "--control" in sys.argv else 2
 DISTANT_GROUP_ID, ROUND_TRIP_SECONDS, TIMEOUT_SECONDS = 4242, 0.6, 40
@@ -31,10 +31,11 @@ def delay_distant_processes(cluster):
     run_command("nft", "-f", "-", input=ruleset)
 
 
-def write_repeatedly(handle, offset):
+def write_repeatedly(handle, index, write_counts):
     with contextlib.suppress(nbd.Error):
         while True:
-            handle.pwrite(b"x" * 4096, offset)
+            handle.pwrite(b"x" * 4096, index * MIB)
+            write_counts[index] += 1
 
 
 def list_failures():
@@ -46,9 +47,11 @@ def list_failures():
         for handle in handles:
             write_stripes(handle, range(0, 4 * MIB, MIB))
         cluster.run_qblock("snapshot", "create", "shared@first")
+        write_counts = [0] * WRITER_COUNT
         for index, handle in enumerate(handles):
-            threading.Thread(target=write_repeatedly, args=(handle, index * MIB), daemon=True).start()
-        print_progress("the writers have started")
+            threading.Thread(target=write_repeatedly, args=(handle, index, write_counts), daemon=True).start()
+        wait_until(lambda: min(write_counts) >= 20, 30)
+        print_progress(f"{write_counts=}")
         options = {"check": False, "timeout": TIMEOUT_SECONDS, "group": DISTANT_GROUP_ID}
         try:
             result = cluster.run_qblock("snapshot", "send", "shared@first", **options)
