@@ -1,11 +1,11 @@
-"""Faults and observations of controllers that run as separate processes. Requires root and strace."""
+"""Faults and observations of controllers that run as separate processes. Requires root, strace and nftables."""
 
 import contextlib
 import os
 import subprocess
 import time
 
-from separate_processes import read_file, wait_until
+from separate_processes import read_file, run_command, wait_until
 
 
 @contextlib.contextmanager
@@ -22,15 +22,27 @@ def inject_into_system_calls(process, system_call, injection, *options):
         tracer.wait()
 
 
+def add_firewall_rules(rules):
+    """Applies the nftables `rules` to all packets of this network namespace."""
+    chain = "\n".join(["type filter hook output priority 0", *rules])
+    run_command("nft", "-f", "-", input=f"table ip faults {{ chain output {{\n{chain}\n}}\n}}\n")
+
+
+def get_port(controller):
+    return controller["address"].rsplit(":", 1)[1]
+
+
+def fetch_controllers(cluster):
+    """Returns the controllers with the leader first, or None if no leader answers."""
+    controllers = cluster.get_json("controller", "list")
+    if isinstance(controllers, list) and any(info["is_leader"] for info in controllers):
+        return sorted(controllers, key=lambda info: not info["is_leader"])
+    return None
+
+
 def list_controllers(cluster):
-    """Returns the controllers, with the leader first."""
-
-    def fetch_controllers():
-        controllers = cluster.get_json("controller", "list")
-        has_leader = isinstance(controllers, list) and any(info["is_leader"] for info in controllers)
-        return has_leader and sorted(controllers, key=lambda info: not info["is_leader"])
-
-    controllers = wait_until(fetch_controllers, 60)
+    """Like `fetch_controllers`, but waits for a leader."""
+    controllers = wait_until(lambda: fetch_controllers(cluster), 60)
     assert controllers, "the controllers have no leader"
     return controllers
 

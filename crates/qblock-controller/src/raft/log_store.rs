@@ -71,8 +71,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &VoteOf<TypeConfig>) -> io::Result<()> {
-        self.0.borrow_metadata().vote = Some(*vote);
-        self.0.write_durably(Vec::new()).await
+        self.0.write_vote(*vote).await
     }
 
     /// The value becomes durable later. A restarted follower may therefore serve an earlier state,
@@ -102,8 +101,10 @@ impl RaftLogStorage<TypeConfig> for LogStore {
             .await
     }
 
+    /// Does not wait for the disk, because openraft sends and answers no heartbeat until this returns.
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         self.0.borrow_metadata().purged = Some(log_id);
-        self.0.write_durably(vec![Mutation::RemoveEntries(0..=log_id.index)]).await
+        self.0.submit_write(vec![Mutation::RemoveEntries(0..=log_id.index)], Box::new(drop));
+        Ok(())
     }
 }

@@ -48,6 +48,8 @@ struct Controller {
     address: String,
     /// The durable metadata and contents.
     database: RefCell<(Option<Bytes>, Contents)>,
+    /// Adds to [`Shared::write_latency`].
+    sync_latency: Cell<Duration>,
     log: RefCell<Weak<RaftLog>>,
 }
 
@@ -60,6 +62,7 @@ impl MemoryRaft {
             name,
             address,
             database: RefCell::default(),
+            sync_latency: Cell::default(),
             log: RefCell::default(),
         });
         Self(Rc::new(Shared {
@@ -102,6 +105,23 @@ impl MemoryRaft {
     /// Sets the time that a transaction takes before it is durable, and again before it returns.
     pub fn set_write_latency(&self, latency: Duration) {
         self.0.write_latency.set(latency);
+    }
+
+    /// Sets the time of each of a transaction's two syncs, for the controller at `address`.
+    pub fn set_sync_latency(&self, address: &str, latency: Duration) {
+        self.0.controllers[self.get_index(address)].sync_latency.set(latency);
+    }
+
+    /// Returns the highest term of any running controller.
+    pub fn get_highest_term(&self) -> u64 {
+        let logs = self.0.controllers.iter().filter_map(|it| it.log.borrow().upgrade());
+        logs.map(|log| log.read_metrics(|metrics| metrics.current_term)).max().unwrap_or(0)
+    }
+
+    /// Returns the number of controllers on which the leader lets `maintenance check` rely.
+    pub fn count_reachable_controllers(&self) -> usize {
+        let members = self.find_leader().map(|(_, log)| log.list_members()).unwrap_or_default();
+        members.iter().filter(|member| member.is_reachable == Some(true)).count()
     }
 
     /// Empties the disk of the stopped controller at `address`.
@@ -202,7 +222,7 @@ impl Backend for MemoryEnvironment {
         mutations: Vec<Mutation>,
     ) -> LocalBoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
-            let latency = self.shared.write_latency.get();
+            let latency = self.shared.write_latency.get() + self.controller().sync_latency.get();
             sleep(latency).await;
             self.controller().database.replace_with(|(_, contents)| {
                 mutations.iter().for_each(|mutation| contents.apply_mutation(mutation));

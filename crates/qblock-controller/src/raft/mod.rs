@@ -8,9 +8,11 @@ mod compaction;
 mod database;
 mod database_file;
 mod duplicate;
+mod election_hold;
 mod entry;
 mod environment;
 mod history;
+mod leadership;
 mod log;
 mod log_store;
 mod membership;
@@ -48,6 +50,7 @@ use self::database::DatabaseError;
 pub use self::database::{discard_database, has_earlier_format};
 use self::entry::LogRecord;
 use self::environment::Environment;
+use self::leadership::LeadershipMonitor;
 use self::log::RaftLog;
 use self::log_store::LogStore;
 use self::membership::{JoinRefusal, Membership};
@@ -67,6 +70,9 @@ openraft::declare_raft_types!(
 type Raft = openraft::Raft<TypeConfig, StateStore>;
 type RaftId = u64;
 
+const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(600);
+/// Also the lease: the time after a heartbeat in which a follower votes for no other controller.
+const MAX_ELECTION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Consecutive failures to read the database after which it counts as lost.
 const MAX_READ_FAILURE_COUNT: u32 = 6;
 /// The database is small, so it is verified more often than a node's blocks.
@@ -210,8 +216,9 @@ async fn run_until_rollback(
         proposer: Default::default(),
     });
     let membership = Membership::new(config.clone(), log.clone(), peers.clone());
+    let leadership = LeadershipMonitor::new(log.clone());
     let router = membership.add_routes(add_raft_routes(
-        add_routes(Router::new(|connection| connection)),
+        add_routes(leadership.create_router()),
         &raft,
         &peers,
     ));
@@ -240,6 +247,8 @@ async fn run_until_rollback(
             _ => is_superseded = true,
         },
         never = log.proposer.run(&raft, &log.state_store) => match never {},
+        never = leadership.run_quorum_checks() => match never {},
+        never = leadership.run_connection_checks() => match never {},
         never = run_compaction(&raft, &log.state_store) => match never {},
         never = storage.run_disk_probes(get_verification_interval) => match never {},
     }
@@ -259,8 +268,8 @@ async fn run_until_rollback(
 fn create_raft_config() -> Config {
     let config = Config {
         heartbeat_interval: 150,
-        election_timeout_min: 600,
-        election_timeout_max: 1000,
+        election_timeout_min: MIN_ELECTION_TIMEOUT.as_millis() as u64,
+        election_timeout_max: MAX_ELECTION_TIMEOUT.as_millis() as u64,
         // A controller that returns from a pause or a partition must not depose the leader.
         enable_pre_vote: Some(true),
         install_snapshot_timeout: 60_000,

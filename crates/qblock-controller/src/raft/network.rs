@@ -18,11 +18,14 @@ use serde::{Deserialize, Serialize};
 
 use super::peers::{DiskReport, Peers};
 use super::state_store::{Snapshot, parse_snapshot};
+use super::storage::STALL_TIMEOUT;
 use super::{ControllerAddress, Raft, RaftId, TypeConfig};
 
 /// Far above openraft's suggestion of one heartbeat interval: a follower syncs its disk before it
 /// replies, and repeating the request would not make a busy disk faster.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A vote is not repeated. Its transaction can wait for another one, on any disk that is not hung.
+const VOTE_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(2);
 
 define_methods! {
     150: Envelope<AppendRequest> => Reply<AppendReply>, [Controller];
@@ -69,15 +72,20 @@ pub(super) fn add_raft_routes(
     let follower = peers.clone();
     router = add_route(router, raft, peers, async move |raft, report, body: AppendRequest| {
         let term = body.vote.leader_id().term;
-        let result = raft.append_entries(body).await.ok()?;
+        let result =
+            follower.storage.election_hold.run_operation(raft.append_entries(body)).await.ok()?;
         if result.is_ok() && report.confirmed_term == Some(term) {
             follower.storage.set_confirmed_term(term);
         }
         Some(result.map_err(Into::into))
     });
     router = add_route(router, raft, peers, async |raft, _, body| raft.vote(body).await.ok());
-    router = add_route(router, raft, peers, async |raft, _, PreVote(body)| {
-        raft.pre_vote(body).await.ok()
+    let storage = peers.storage.clone();
+    router = add_route(router, raft, peers, async move |raft, _, PreVote(body)| {
+        if storage.election_hold.is_active() {
+            return None;
+        }
+        raft.pre_vote(body).await.ok().filter(|_| !storage.election_hold.is_active())
     });
     router = add_route(router, raft, peers, async |raft, _, InstallSnapshot { vote, bytes }| {
         raft.install_full_snapshot(vote, parse_snapshot(bytes).ok()?).await.ok()
@@ -162,7 +170,7 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<VoteResponse<TypeConfig>> {
-        Ok(self.call_target(request, CALL_TIMEOUT).await?)
+        Ok(self.call_target(request, VOTE_TIMEOUT).await?)
     }
 
     async fn pre_vote(
@@ -170,6 +178,11 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<VoteResponse<TypeConfig>> {
+        if self.peers.storage.election_hold.is_active() {
+            return Err(
+                Unreachable::new(&AnyError::error("the disk delays a vote or a reply")).into()
+            );
+        }
         Ok(self.call_target(PreVote(request), CALL_TIMEOUT).await?)
     }
 

@@ -8,6 +8,7 @@ use qblock_protocol::Method;
 use super::applied_state::AppliedState;
 use super::duplicate::GetProcessId;
 use super::entry::StoredEntry;
+use super::leadership::CheckConnections;
 use super::storage::Metadata;
 use super::{membership, network};
 use crate::Backup;
@@ -40,6 +41,7 @@ fn encodes_raft_methods_as_in_golden_schema() {
     network::add_methods(&mut schema);
     membership::add_methods(&mut schema);
     add_method::<GetProcessId>(&mut schema);
+    add_method::<CheckConnections>(&mut schema);
 
     schema.assert_golden_file(&resolve_path("raft.schema"));
 }

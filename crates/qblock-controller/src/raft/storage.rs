@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use super::database::{Contents, Database, DatabaseError, Mutation};
 use super::database_file::DatabaseFile;
+use super::election_hold::ElectionHold;
 use super::entry::decode_entry;
 use super::history::DiskHistory;
 use super::runtime::generate_random;
@@ -30,7 +31,11 @@ use super::{RaftId, TypeConfig};
 use crate::encoding::{decode_or_convert, encode_value};
 
 /// A disk on which one transaction has run for this long is hung.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// So is one whose last two transactions took this long each, because a command waits 5 s for its commit.
+const MAX_TRANSACTION_DURATION: Duration = Duration::from_secs(4);
+/// After two transactions of this duration, the metadata waits for the next write or probe.
+const MAX_FLUSH_DURATION: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Every transaction writes the current value.
@@ -92,6 +97,9 @@ pub(super) struct Storage {
     queue: RefCell<WriteQueue>,
     /// Set while a transaction runs.
     transaction_start_time: Cell<Option<Instant>>,
+    /// The durations of the last two transactions.
+    transaction_durations: Cell<[Duration; 2]>,
+    pub election_hold: ElectionHold,
     /// After a failed transaction the file has a gap, so no later write may succeed.
     failure: SetOnce<Arc<io::Error>>,
 }
@@ -150,6 +158,8 @@ impl Storage {
             contents: RefCell::new(contents),
             queue: RefCell::default(),
             transaction_start_time: Cell::default(),
+            transaction_durations: Cell::default(),
+            election_hold: ElectionHold::default(),
             failure: SetOnce::new(),
         })
     }
@@ -197,10 +207,25 @@ impl Storage {
         receiver.await.map_err(io::Error::other)?
     }
 
+    /// Returns once the term and the candidate of `vote` are durable.
+    ///
+    /// That the candidate has won becomes durable with the next write, and so with its first entry. The
+    /// flag only restores a lease after a restart, and no read relies on a lease.
+    pub async fn write_vote(self: &Rc<Self>, vote: VoteOf<TypeConfig>) -> io::Result<()> {
+        self.borrow_metadata().vote = Some(vote);
+        let durable_vote = self.durable_metadata.borrow().vote;
+        if durable_vote.is_some_and(|durable| durable.leader_id == vote.leader_id) {
+            return Ok(());
+        }
+        self.election_hold.run_operation(self.write_durably(Vec::new())).await
+    }
+
     /// Starts writing the metadata if it has changed. This does not advance the disk's position, or
     /// two controllers would record each other's witnesses forever.
+    ///
+    /// A slow disk is left alone, since each commit would first wait for such a flush.
     pub fn flush_metadata(self: &Rc<Self>) {
-        if self.metadata != self.durable_metadata {
+        if self.metadata != self.durable_metadata && !self.is_disk_slower_than(MAX_FLUSH_DURATION) {
             self.enqueue_write(Vec::new(), Box::new(drop));
         }
     }
@@ -226,6 +251,11 @@ impl Storage {
 
     pub fn is_disk_hung(&self) -> bool {
         self.transaction_start_time.get().is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
+            || self.is_disk_slower_than(MAX_TRANSACTION_DURATION)
+    }
+
+    fn is_disk_slower_than(&self, limit: Duration) -> bool {
+        self.transaction_durations.get().iter().all(|&duration| duration >= limit)
     }
 
     /// Rewrites the metadata periodically, so that an idle controller notices a hung disk too. Verifies
@@ -277,9 +307,11 @@ impl Storage {
         let metadata = self.metadata.borrow().clone();
         let is_verified = mem::take(&mut self.queue.borrow_mut().is_verification_due);
         let contents = is_verified.then(|| self.contents.borrow().clone());
-        self.transaction_start_time.set(Some(Instant::now()));
+        let start_time = Instant::now();
+        self.transaction_start_time.set(Some(start_time));
         // A failed transaction leaves it set, because no later one succeeds.
         self.backend.write_batch(encode_value(&metadata), mutations).await?;
+        self.transaction_durations.update(|[_, previous]| [previous, start_time.elapsed()]);
         if let Some(contents) = contents {
             self.backend.verify_contents(encode_value(&metadata), contents).await?;
         }

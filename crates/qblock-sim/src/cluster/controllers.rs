@@ -101,6 +101,12 @@ impl Cluster {
         log.wipe_database(&format_address(name));
     }
 
+    /// Slows the disk of the controller `name`. It needs `ClusterOptions::uses_raft`.
+    pub fn set_controller_sync_latency(&self, name: &str, latency: Duration) {
+        let ControllerLog::Raft(log) = &self.controller_log else { panic!("uses_raft is false") };
+        log.set_sync_latency(&format_address(name), latency);
+    }
+
     /// Replaces all controllers by empty ones, and runs `qblock controller rebuild`.
     pub async fn rebuild_controllers(self: &Rc<Self>) -> Result<(), RecoveryError> {
         let names = self.list_controller_names();

@@ -66,9 +66,13 @@ impl Endpoint {
             connection_id,
             frame: None,
             is_handshake: false,
+            is_connection_request: false,
         };
-        let handshake = [create_message(&self.host, server), create_message(server, &self.host)]
-            .map(|message| Message { is_handshake: true, ..message });
+        let handshake = [
+            Message { is_connection_request: true, ..create_message(&self.host, server) },
+            create_message(server, &self.host),
+        ]
+        .map(|message| Message { is_handshake: true, ..message });
         if handshake.iter().any(|message| self.network.find_action(message).is_some()) {
             let retry_time = Instant::now() + CONNECT_RETRY_INTERVAL;
             self.network.outages.borrow_mut().record_message(&handshake[0], retry_time);

@@ -20,6 +20,8 @@ pub struct Message {
     pub frame: Option<Frame>,
     /// Whether this packet opens the connection.
     pub is_handshake: bool,
+    /// Whether it is the client's packet of the handshake.
+    pub is_connection_request: bool,
 }
 
 impl Message {
