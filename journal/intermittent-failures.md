@@ -102,3 +102,14 @@ the probable cause of the second; a hang was not ruled out. The three now run af
 
 Later in that run, `moved_to_btrfs_stops_when_full.py` timed out in its setup, and `journal_snapshot_stops_full_nodes.py` and `simultaneous_state_refetch.py` reached
 the runner's 600 s. The virtual machine then showed 45 to 51% steal time, so its host is the probable cause of all six. These three are unchanged.
+
+## Four earlier failures, examined again
+
+A model examined these on 0.4.0, at load averages of about 120 on 32 cores.
+
+| Failure | Result |
+| --- | --- |
+| `lowest_count=1` in a failure benchmark | Reproduced in 1 of 1 runs, by pausing one node of `bench rack-loss` for 7 s before the kill. The checker never asked that node again. It now asks all members before it reports a count below the quorum, and the same run gave 2. The experiment depends on timing, and is not a CI case |
+| 22 of 60 trims in `concurrent_clone_trims_refused.py` | No hang was seen. The trims ended one after the other, in 82 s, and in 110 s with all processes on one shared core. The longest gap was 5.9 s. The client's timeout of 200 s therefore fails once a trim takes 3.3 s on average, and the failed run implies 5.3 s |
+| The setup of `import_spans_group_rebuild.py` | It has waited for the stored blocks since 0.3.0 |
+| The QEMU guest after `cont`, `bounds_repair_traffic_*` and `keeps_ext4_consistent_*` | Their causes remain unknown. See [the earlier attempts](repeated-rust-tests.md#unchanged) |

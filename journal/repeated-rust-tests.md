@@ -40,7 +40,6 @@ sends `SIGHUP` to a newly orphaned process group that has a stopped member.
   device attached; an experiment confirmed that mechanism, but not that it caused this failure. Only the bug scripts create namespaces, and `.ci/run` starts them later.
   A namespace for the test would do the same to the other tests' mounts.
 - `bounds_repair_traffic_*` had failed at high load earlier. It passed all of 21 runs, so that cause is unknown. In six runs that printed their figures, the disks read less than the clients.
-- The benchmarks' copy checker never asks a node again after one failed call, so a stall of 5 s can still give `lowest_count=1` (from the code).
 - `guest_survives_*` once got no line from QEMU within its timeout, at a load average of about 80 and without a log of the step. It passed the next 11 runs.
   A second `ENOSPC` after `cont` was our guess. But in six rounds at a load of about 100, 32 MiB were written within 0.5 s of the health `ok`, with 114 MiB free on each node.
   The step itself took 41 s at a load of 43, of a timeout of 180 s: the emulated guest copied 32 MiB through `tee` beside its workload. With `dd` it took 3 s.

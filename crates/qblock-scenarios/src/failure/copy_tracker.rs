@@ -77,9 +77,10 @@ impl<'a> CopyTracker<'a> {
                 && check.volumes.values().any(|counts| counts.under_replicated_count > 0)
         };
         let group_count = self.admin.cluster().state().group_count();
+        let checker = CopyChecker::new(self.admin);
         stream::iter((0..group_count).map(GroupId::new))
             .for_each_concurrent(CONCURRENT_CHECK_COUNT, async |group_id| {
-                while self.checker.check_group(group_id).await.is_some_and(has_missed_write) {
+                while checker.check_group(group_id).await.is_some_and(has_missed_write) {
                     sleep(ROUND_INTERVAL).await;
                 }
             })
@@ -98,10 +99,23 @@ impl<'a> CopyTracker<'a> {
             let checks = stream::iter(self.select_groups().await?);
             checks
                 .for_each_concurrent(CONCURRENT_CHECK_COUNT, async |group_id| {
-                    let check = self.checker.check_group(group_id).await;
+                    let check = self.check_group(group_id).await;
                     self.report.borrow_mut().record_check(check, &self.written_volume_ids);
                 })
                 .await;
+        }
+    }
+
+    /// `self.checker` omits each node that has ever failed a call, so that a dead one costs one timeout.
+    /// Such a node may only have stalled, so a count below the quorum must come from asking all members.
+    async fn check_group(&self, group_id: GroupId) -> Option<GroupCheck> {
+        let check = self.checker.check_group(group_id).await.filter(|check| {
+            check.reachable_member_count == REPLICA_COUNT
+                || check.volumes.values().all(|counts| counts.below_quorum_count == 0)
+        });
+        match check {
+            Some(check) => Some(check),
+            None => CopyChecker::new(self.admin).check_group(group_id).await,
         }
     }
 
