@@ -17,7 +17,9 @@ def run_test():
         assert wait_until(lambda: not cluster.query_json("fsck")["under_replicated_count"], 60)
         cluster.erase_disks(*LOST_NODES)
         for name in LOST_NODES:
-            cluster.run_command("node", "set-quota", name, "256MiB" if IS_CONTROL else "64MiB")
+            # No group can store the change.
+            result = cluster.run_command("node", "set-quota", name, "256MiB" if IS_CONTROL else "64MiB", check=False)
+            assert "the change has taken effect" in result.summary, result.summary
         cluster.start_processes(*LOST_NODES)
         for _ in LOST_NODES:
             cluster.run_command("cluster", "add-node", "--quota", "256MiB")

@@ -51,7 +51,7 @@ fn pause_nodes_during_change(cluster: &TestCluster) {
         };
         // The nodes run for only a moment between two checks, so no change passes unseen.
         signal_nodes(Signal::STOP);
-        cluster.run("node drain node-0");
+        cluster.assert_fails("node drain node-0", "the change has taken effect");
         while !has_change().await {
             for node in &nodes {
                 node.send_signal(Signal::CONT).unwrap();
