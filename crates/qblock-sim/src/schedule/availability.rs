@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use qblock_client::VolumeError;
+use qblock_client::admin::AdminError;
 use qblock_protocol::message::block::Commit;
 use qblock_protocol::message::control::{
     ControlError, MAX_CONTROL_WAIT, NodeCommand, VolumeCommand,
@@ -165,7 +166,10 @@ impl Driver {
         }
         let commands =
             commands.iter().map(|(name, command)| cluster.administer_node(name, *command));
-        try_join_all(commands).await.expect("a command succeeds without faults");
+        for result in join_all(commands).await {
+            let has_effect = matches!(result, Ok(()) | Err(AdminError::ChangeNotStored { .. }));
+            assert!(has_effect, "a command has failed without faults: {result:?}");
+        }
     }
 
     /// Reads every volume and snapshot, and writes to every volume.

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use qblock_client::admin::AdminError;
 use qblock_protocol::NodeMode;
 use qblock_protocol::message::control::{AdminCommand, HoldScope, NodeCommand};
 
@@ -99,8 +100,11 @@ async fn change_nodes(
         names.extend(nodes.map(|node| node.name.clone()));
         ensure!(!names.is_empty(), "no node is in {scope}; see `qblock node list`");
     }
+    let mut storage_result = Ok(());
     for (index, name) in names.iter().enumerate() {
         match admin.change_node(name, command).await {
+            // The change is in effect, so the other nodes get it too.
+            result @ Err(AdminError::ChangeNotStored { .. }) => storage_result = result,
             Err(error) if index > 0 => {
                 return Err(error)
                     .context(format!("only {:?} of {names:?} have changed", &names[..index]));
@@ -108,6 +112,7 @@ async fn change_nodes(
             result => result?,
         }
     }
+    storage_result?;
     Ok(Vec::from_iter(names.iter().map(|name| format!("{name:?}"))).join(", "))
 }
 
