@@ -41,8 +41,8 @@ class MixedCluster(Cluster):
         if not wait_until(is_done, TIMEOUT_SECONDS):
             raise UpgradeError(f"timeout of {description}: health={self.get_health()}")
 
-    def run_step(self, *arguments):
-        result = self.run_qblock(*arguments, check=False)
+    def run_step(self, *arguments, **options):
+        result = self.run_qblock(*arguments, check=False, **options)
         if result.returncode:
             raise UpgradeError(f"{arguments} failed: {result.stderr[-400:]}")
         return result.stdout

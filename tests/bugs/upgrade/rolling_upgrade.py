@@ -1,10 +1,11 @@
 """No request fails during a rolling upgrade from release 0.3.0, its rollback, and a second upgrade with finalization.
 
-Snapshots, replica set changes and reloads run with each mixture of builds, from both command lines.
+Snapshots, catalog changes, replica set changes and reloads run with each mixture of builds, from both command lines.
 --reboots: the processes are killed, and each start of a node counts as a reboot of its machine.
 """
 
 import signal
+import subprocess
 import sys
 import tempfile
 
@@ -20,6 +21,8 @@ LAST_NAMES = ["controller-2", "node-2", "node-3", "gateway-1"]
 class Scenario:
     def __init__(self, cluster):
         self.cluster, self.snapshots, self.phase_count = cluster, {}, 0
+        cluster.run_qblock("pool", "create", "office")
+        cluster.run_qblock("pool", "set", "office", "--trash-retention", "7days")
         cluster.run_qblock("volume", "create", "attached", "--size", VOLUME_BYTES)
         export_name = cluster.get_json("volume", "attach", "attached", "--gateway", "gateway-1")["export_name"]
         self.guests = {
@@ -40,6 +43,23 @@ class Scenario:
         nodes = self.cluster.get_json("status").get("nodes", [])
         return next((node["group_count"] for node in nodes if node["name"] == name), None)
 
+    def change_catalog(self, phase):
+        """Runs the commands that store further fields at cluster version 5."""
+        cluster, name = self.cluster, f"received-{phase}"
+        with tempfile.TemporaryFile() as stream:
+            send_command = [cluster.binary, "snapshot", "send", f"bare@{phase}", "--cluster", cluster.admin_directory]
+            subprocess.run(send_command, stdout=stream, check=True)
+            stream.seek(0)
+            cluster.run_step("snapshot", "receive", name, "--pool", "office", stdin=stream)
+        self.snapshots[f"{name}@{phase}"] = self.snapshots[f"bare@{phase}"]
+        # A leader can refuse the mirror commands of another build.
+        for verb in ("demote", "promote"):
+            print_progress(verb, cluster.run_qblock("mirror", verb, name, check=False).stderr)
+        cluster.run_step("volume", "create", phase, "--size", "1M", "--pool", "office")
+        cluster.run_step("volume", "attach", phase, "--gateway", "gateway-0")
+        cluster.run_step("volume", "transfer", phase, "--to", "gateway-1")
+        cluster.run_step("volume", "delete", phase, "--yes", "--force")
+
     def run_operations(self, phase, binary):
         """Uses the command line of `binary`. Each phase drains another node, which moves all its groups."""
         print_progress(phase)
@@ -53,6 +73,7 @@ class Scenario:
                 cluster.run_step("snapshot", "create", f"{name}@{phase}")
                 self.snapshots[f"{name}@{phase}"] = bytes(guest.content)
             cluster.run_step("snapshot", "delete", f"{name}@loaded", "--yes")
+        self.change_catalog(phase)
         cluster.run_step("maintenance", "hold", "--host", f"host-{node_name}", "--duration", "1h")
         cluster.run_step("maintenance", "release", "--host", f"host-{node_name}")
         for name in cluster.list_names("gateway"):
@@ -101,7 +122,7 @@ class Scenario:
 
 
 def list_failures():
-    with MixedCluster(node_count=4, quota="64M", gateway_count=2, group_count=16) as cluster:
+    with MixedCluster(node_count=4, quota="256M", gateway_count=2, group_count=16) as cluster:
         cluster.start_all_processes()
         return Scenario(cluster).list_failures()
 
