@@ -17,7 +17,7 @@ The latest backup had that name, so it was refused, and the name held older cont
 
 ## Fix
 
-A stream's receive sets `VolumeEntry::is_unwritten_since_receive`, and the next writer other than a receiver clears it. Schedules skip such a volume while it has a received snapshot.
+A stream's receive sets `VolumeEntry::is_unwritten_since_receive`, and the next writer other than a receiver clears it. Schedules skip such a volume. An independent test deleted the latest received snapshot, after which none had the head's content, so that deletion and a revert clear it too.
 The field needs cluster version 5, so the bug remains until `upgrade finalize`.
 
 ## Test

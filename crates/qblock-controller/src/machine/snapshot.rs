@@ -105,6 +105,8 @@ impl StateMachine {
         let snapshot = get_snapshot(&volume, name)?;
         self.check_no_clones(&volume, Some(snapshot))?;
         let layer_id = snapshot.layer_id;
+        let received = volume.iter_live_snapshots().filter(|it| it.origin.is_some()).last();
+        volume.is_unwritten_since_receive &= received.is_some_and(|it| it.layer_id != layer_id);
         retire_snapshot_claims(&mut volume, name);
         Ok(self.begin_deletion(volume, Some(layer_id)))
     }
@@ -151,6 +153,7 @@ impl StateMachine {
         }
         self.retain_reverted_head(&mut volume, context.unix_seconds);
         self.start_branch(&mut volume, base_layer_id);
+        volume.is_unwritten_since_receive = false;
         volume.revert_revision = self.state.get_next_revision();
         Ok(self.publish_volume(volume))
     }

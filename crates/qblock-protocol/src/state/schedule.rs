@@ -53,19 +53,13 @@ impl Schedule {
 
 impl VolumeEntry {
     /// Returns whether the schedules of the volume's pool apply to it. A replica has its source's snapshots.
+    /// After a receive, the chain's next stream can have any name, which a schedule must not give to older content.
     pub fn is_scheduled(&self) -> bool {
         self.trash.is_none()
             && self.replica.is_none()
             && !self.is_incomplete
             && !self.is_deleting()
-            && !self.can_continue_chain()
-    }
-
-    /// Returns whether a received snapshot holds the head's content. The chain's next stream can have
-    /// any name, so a schedule must not give one to that older content.
-    fn can_continue_chain(&self) -> bool {
-        self.is_unwritten_since_receive
-            && self.iter_live_snapshots().any(|snapshot| snapshot.origin.is_some())
+            && !self.is_unwritten_since_receive
     }
 
     /// Iterates over the live snapshots of the schedule `name`, the oldest first.

@@ -146,7 +146,8 @@ pub struct VolumeEntry {
     /// Set if a mirror has created the volume. See [`Self::compute_lineage_id`].
     #[serde(default, skip_serializing_if = "is_default")]
     pub lineage_id: Option<u64>,
-    /// Set from the end of a stream's receive until another writer attaches.
+    /// Set while the snapshot of the latest received stream has the head's content: until another
+    /// writer attaches, a revert, or that snapshot's deletion.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_unwritten_since_receive: bool,
     /// `None` until the first cycle, demotion or promotion under cluster version 5 (M1).

@@ -72,6 +72,12 @@ fn takes_no_snapshot_of_received_volume_until_it_is_written() {
     receive_stream(&cluster, "restored", &increment).unwrap();
     write_data(&cluster, "restored", 0, MIB);
     wait_until(|| count_snapshots("restored"), |&count| count >= 3);
+
+    for stream in [send_stream(&cluster, "disk@full"), increment] {
+        receive_stream(&cluster, "pruned --pool show", &stream).unwrap();
+    }
+    cluster.run(&format!("snapshot delete pruned@{name} --yes"));
+    wait_until(|| count_snapshots("pruned"), |&count| count >= 2);
 }
 
 /// Starts a scheduler whose wall clock has the offset that `offset_path` contains at each reading.
