@@ -17,4 +17,4 @@ The sender cannot tell when the base was sent. So snapshots from before a loss c
 
 ## Test
 
-`protection::losses::copies_no_lost_block_and_uses_no_base_that_loss_has_changed` on real processes. It had expected that send to succeed, and now shows the receiver's refusal with a parent as the base.
+`protection::losses::copies_no_lost_block_and_uses_no_base_that_loss_has_changed` on real processes. It had expected that send to succeed, and now shows the receiver's refusal for a parent and for an existing volume, and the failure of an increment that reads a lost block. An independent review asked for the last two.

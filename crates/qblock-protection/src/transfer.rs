@@ -59,8 +59,8 @@ fn find_base(site: &Site, entry: &VolumeEntry, name: (&str, &str)) -> Result<Dif
         // A stored stream of the base has its former identity, so a restore would refuse the increment.
         ensure!(
             layer_id >= entry.loss_layer_id,
-            "the base {:?} precedes a loss in the volume or its parent, so its blocks may be lost or \
-             changed; see `qblock loss list`, and start a new chain from a new snapshot",
+            "the base {:?} precedes a loss in the volume or its parent, so no restore would accept \
+             the increment; see `qblock loss list`, and start a new chain from a new snapshot",
             format!("{}@{}", name.0, name.1)
         );
         return Ok(DifferenceBase::Snapshot(layer_id));

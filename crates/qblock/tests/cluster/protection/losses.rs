@@ -45,6 +45,12 @@ fn copies_no_lost_block_and_uses_no_base_that_loss_has_changed() {
     write_data(first, "disk", 0, MIB);
     first.run("snapshot create disk@before");
     receive_stream(second, "backup", &send_stream(first, "disk@before")).unwrap();
+    first.run("volume create small --size 1MiB");
+    ["first", "second"]
+        .iter()
+        .for_each(|name| _ = first.run(&format!("snapshot create small@{name}")));
+    receive_stream(first, "restored", &send_stream(first, "small@first")).unwrap();
+    let intact_increment = send_stream(first, "small@second --from small@first");
     run_cycle(first, second);
     let intact_image = export_image(first, "disk");
 
@@ -54,7 +60,9 @@ fn copies_no_lost_block_and_uses_no_base_that_loss_has_changed() {
 
     first.run_until_success("snapshot create disk@after");
     first.assert_fails("snapshot send disk@before", "may be lost");
-    first.assert_fails("snapshot send disk@after --from disk@before", "may be lost");
+    first.assert_fails("snapshot send disk@after --from disk@before", "start a new chain");
+    first.run_until_success("snapshot create disk@later");
+    first.assert_fails("snapshot send disk@later --from disk@after", "may be lost");
     second.assert_fails(&format_mirror_command(first), "may be lost");
     assert!(export_image(second, "disk") == intact_image);
     receiver.0.stdin.as_ref().unwrap().write_all(&[*last_byte]).unwrap();
@@ -63,6 +71,8 @@ fn copies_no_lost_block_and_uses_no_base_that_loss_has_changed() {
     assert!(export_image(first, "disk@before") != intact_image);
     assert_exits_with_error(sender, "changed during the copy");
     first.assert_fails("snapshot send disk@after --from disk@before", "start a new chain");
+    first.run("loss accept restored --yes");
+    assert_refused(first, "restored", &intact_increment, "no loss has changed");
     first.run("volume clone disk@before clone");
     first.run("snapshot create clone@first");
     let increment = send_stream(first, "clone@first --from disk@before");
