@@ -12,6 +12,7 @@ Two members acknowledged a write, and one of them stopped before its commit mark
 
 While a member is absent, both commands count every record of the others as committed, as the check before `node remove` did. No other caller reads the marks for a decision:
 the benchmarks' copy tracker only reports. `fsck` gives unconfirmed nodes 10 s, and then counts them as unreachable.
+Another independent test had `block locate` name an overwritten version from a minority, so it now fails without a majority that votes.
 
 ## Cost
 

@@ -13,7 +13,7 @@ A member counts only once it votes (R9). The check before the removal ignores th
 If such a node only rebooted, `node confirm` lets the removal proceed.
 
 The first version asked the nodes once, and then counted every node that listed its copies. Another independent test started the restored member during the check.
-A node now counts only if it has reported that it votes both before and after the listing.
+A node now counts only if it has reported that it votes both before and after the listing. One that still checks for a rollback reports no unconfirmed group, and does not count either.
 
 ## Test
 

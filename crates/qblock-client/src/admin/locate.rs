@@ -74,11 +74,16 @@ impl Admin {
         block_index: BlockIndex,
     ) -> Result<BlockLocation, AdminError> {
         let request = LocateBlock { volume_id: volume.volume_id, block_index };
-        let (mut copies, unreachable_node_ids) =
+        let (mut copies, mut unreachable_node_ids) =
             self.collect_copies(&self.list_node_ids(), &request).await;
+        let (stripe_index, group_count) =
+            (block_index.to_stripe_index(), self.cluster.state().group_count());
+        let group_id = compute_group_id(volume.volume_id, stripe_index, group_count);
+        let members = self.cluster.state().get_group(group_id).map(|group| group.members);
+        let node_ids = members.into_iter().flatten().map(|member| member.node_id);
+        let replied_ids = node_ids.filter(|it| !unreachable_node_ids.contains(it)).collect();
+        unreachable_node_ids.extend(self.find_nonvoting_nodes(replied_ids).await.0);
         let state = self.cluster.state();
-        let group_id =
-            compute_group_id(volume.volume_id, block_index.to_stripe_index(), state.group_count());
         let group = state.get_group(group_id).expect("group_id is below the group count");
         let get_name = |node_id: NodeId| self.get_node_name(node_id);
         let replica_set = group.members.map(|member| get_name(member.node_id)).into();
@@ -91,7 +96,7 @@ impl Admin {
         let (layer_id, record) = (copies.find_committed_records().into_iter())
             .rfind(|&(layer_id, _)| volume.is_in_chain(layer_id, top_layer_id))
             .unwrap_or((top_layer_id, Record::ABSENT));
-        if record == Record::ABSENT && !is_majority(group.members.iter().filter(is_reachable)) {
+        if !is_majority(group.members.iter().filter(is_reachable)) {
             return Err(AdminError::BlockUnknown { replica_set });
         }
         Ok(BlockLocation {

@@ -127,8 +127,8 @@ pub enum AdminError {
     )]
     BlockOutOfRange { block_index: BlockIndex, block_count: u64 },
     #[error(
-        "cannot tell whether the block was written: no majority of replica_set={replica_set:?} \
-         replied; start those nodes, and use an admin certificate"
+        "cannot tell whether the block was written, or when: no majority of replica_set={replica_set:?} \
+         replied and votes; start those nodes, and use an admin certificate"
     )]
     BlockUnknown { replica_set: Vec<String> },
     #[error(

@@ -106,6 +106,8 @@ fn counts_no_copy_of_rebooted_member_until_it_is_confirmed() {
 
         let report = admin.check_copies(|_, _| {}).await.unwrap();
         assert_eq!(report.counts.below_quorum_count, 1, "report={report:?}");
+        let location = admin.locate_block("disk", None, BlockIndex::ZERO).await;
+        assert!(matches!(location, Err(AdminError::BlockUnknown { .. })), "location={location:?}");
         let removal_result = admin.check_copies_before_removal("node-0", |_, _| {}).await;
         let message = removal_result.unwrap_err().to_string();
         assert!(message.contains(r#"["node-1"] are unconfirmed"#), "message={message}");
@@ -142,6 +144,25 @@ fn refuses_removal_if_member_reboots_during_check() {
         let message = result.unwrap_err().to_string();
         assert!(message.contains(r#"["node-1"] are unconfirmed"#), "message={message}");
         cluster.start_process("node-0");
+    });
+}
+
+#[test]
+fn refuses_removal_while_rebooted_member_checks_for_rollback() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        cluster.pause_process("node-0");
+        sleep(Duration::from_secs(10)).await;
+        cluster.reboot_machine("node-1");
+        cluster.start_process("node-1");
+        sleep(Duration::from_millis(500)).await;
+
+        let result = cluster.connect_admin().check_copies_before_removal("node-0", |_, _| {}).await;
+
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains(r#"["node-1"] are unconfirmed"#), "message={message}");
+        cluster.resume_process("node-0");
     });
 }
 

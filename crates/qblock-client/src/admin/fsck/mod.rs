@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use qblock_protocol::message::control::{ClientAction, ControlError};
+use qblock_protocol::message::control::{ClientAction, ControlError, NodeReport};
 use qblock_protocol::message::inspect::{GetNodeReport, LocateBlock};
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
@@ -88,14 +88,17 @@ impl Admin {
     }
 
     /// Returns those of `node_ids` that stay unconfirmed, and those that do not reply.
-    async fn find_nonvoting_nodes(&self, mut node_ids: Vec<NodeId>) -> (Vec<NodeId>, Vec<NodeId>) {
+    pub(super) async fn find_nonvoting_nodes(
+        &self,
+        mut node_ids: Vec<NodeId>,
+    ) -> (Vec<NodeId>, Vec<NodeId>) {
         let (mut silent_ids, deadline) = (Vec::new(), Instant::now() + START_TIMEOUT);
         loop {
             let calls = node_ids.iter().map(|&it| self.cluster.call_node(it, &GetNodeReport));
             let replies = join_all(calls).await;
             for (node_id, reply) in mem::take(&mut node_ids).into_iter().zip(replies) {
                 match reply {
-                    Ok(report) if report.unconfirmed_group_count > 0 => node_ids.push(node_id),
+                    Ok(report) if is_start_unconfirmed(&report) => node_ids.push(node_id),
                     Ok(_) => {}
                     Err(_) => silent_ids.push(node_id),
                 }
@@ -178,6 +181,15 @@ impl Admin {
         report.unreachable_nodes = node_ids.map(|node_id| self.get_node_name(node_id)).collect();
         report
     }
+}
+
+/// A node counts its unconfirmed groups only after its check for a rollback, which a silent partner delays.
+fn is_start_unconfirmed(report: &NodeReport) -> bool {
+    report.unconfirmed_group_count > 0
+        || report.member.is_none()
+        || (!report.is_confirmed
+            && report.abstaining_group_count > 0
+            && guard!("R9.copy-check-awaits-rollback-check"))
 }
 
 /// The blocks of one group, by volume.
