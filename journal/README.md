@@ -42,6 +42,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [fences-and-open-volumes](fences-and-open-volumes.md): The fence precedes a snapshot or revert; open volumes and locks. **Partly replaced:** open records and locks, by [claims-in-the-catalog](claims-in-the-catalog.md); the replay of old commands, by [logged-effects](logged-effects.md).
 - [clients-of-ended-sessions](clients-of-ended-sessions.md): A file per connection, and recognition of the client's process. **Replaced** by [claims-in-the-gateway](claims-in-the-gateway.md).
 - [lost-clients](lost-clients.md): A durable record per lost TCP address. **Replaced** by [claims-in-the-gateway](claims-in-the-gateway.md).
+- [transfers-without-a-source](transfers-without-a-source.md): When the libvirt hook may migrate a guest, and when its transfer ends.
 
 ## Space
 
@@ -57,6 +58,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [reclamation](reclamation.md): Freeing a deleted volume's copies without a scan.
 - [pools](pools.md): Pool quotas, and the space of snapshots.
 - [state-size-estimate](state-size-estimate.md): One estimate of the catalog's size for controllers and nodes.
+- [prompt-refusals](prompt-refusals.md): Why writes waited for minutes on a full cluster, and what bounds the wait.
 
 ## Node and store
 
@@ -92,6 +94,8 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [tagged-encoding](tagged-encoding.md): A field mask before each stored struct.
 - [api-and-operators](api-and-operators.md): Where an operator's limits are enforced, repeated HTTP requests, and the libvirt hook.
 - [access-control](access-control.md): Revocation, enrollment and renewal of certificates.
+- [controller-elections](controller-elections.md): Elections on slow disks, and leaders that cannot serve.
+- [cluster-version-5](cluster-version-5.md): What waits for the finalization of an upgrade from 0.3.0.
 
 ## Volume features and tools
 
@@ -103,6 +107,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [many-snapshots](many-snapshots.md): A request's cost with many snapshots, volumes and groups.
 - [monitoring](monitoring.md): One monitor for the whole cluster.
 - [local-launcher](local-launcher.md): The local cluster's addresses and processes, and `fsck`.
+- [mirror-terms](mirror-terms.md): Terms and handovers decide which site has the latest content.
 
 ## Flow control
 
