@@ -16,6 +16,11 @@ libvirt 9.0 calls a hook only on a migration's destination, with the guest's def
 Chosen: refuse unless only one gateway can have a guest, by claims, connections, recorded sources and W9's confirmation. An operator's `--from` replaces only that confirmation for the hook,
 because a pending transfer does not tell which guest follows it.
 
+An independent model-run test then migrated three stale guests that had no connection. Their sources were an operator's transfer and a withdrawn destination, which are now recorded too, and a
+connection that `resize --reconnect` had closed, which now is no evidence (`tests/bugs/migration/hook_admits_disconnected_stale_guest.py`).
+Two cases remain, both for a source that continues beside its completed migration: a proxy or a reload closes its connection, or it had none at an operator's transfer.
+Accepting only the hook's `release` call as evidence would close the first, but every lost call and every migration without libvirt would then need an unlock.
+
 ## Does a guest follow the transfer?
 
 | Option | Result |
@@ -27,4 +32,5 @@ because a pending transfer does not tell which guest follows it.
 | Recognize the incoming guest by time or by libvirt's thread | A guess |
 | A token in the incoming definition | Exact for a failed migration. An offline one keeps the token, but also stores it in `/etc/libvirt/qemu`, which a live one does only after the start |
 
-Chosen: the token and the expiry. A file in the gateway's directory limits the check to starts that follow a request, so that a boot storm does not depend on the controllers.
+Chosen: the token and the expiry. At first the expiry also ran after `start`. An independent model-run test delayed QEMU by 11 s: by bare name its handshake succeeded, and the guest arrived displaced.
+`start` therefore confirms the transfer, because `release` follows it in every case but a crash. A file in the gateway's directory limits the check to starts that follow a request, so that a boot storm does not depend on the controllers.

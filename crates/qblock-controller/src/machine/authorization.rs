@@ -40,6 +40,7 @@ fn authorize_gateway(
             command:
                 VolumeCommand::Attach { gateway_name, .. }
                 | VolumeCommand::RequestTransfer { gateway_name, .. }
+                | VolumeCommand::ConfirmTransfer { gateway_name }
                 | VolumeCommand::DeclineTransfer { gateway_name, .. },
             ..
         } => Some(gateway_name),

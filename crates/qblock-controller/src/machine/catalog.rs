@@ -125,6 +125,9 @@ impl StateMachine {
             VolumeCommand::RequestTransfer { gateway_name, attachment_id } => {
                 return self.request_transfer(volume, gateway_name, attachment_id, &context.survey);
             }
+            VolumeCommand::ConfirmTransfer { gateway_name } => {
+                return self.confirm_transfer(volume, &gateway_name);
+            }
             VolumeCommand::DeclineTransfer { gateway_name, attachment_id } => {
                 return self.decline_transfer(
                     volume,
@@ -159,6 +162,8 @@ impl StateMachine {
             VolumeCommand::Resize { size_bytes } => resize_volume(&mut volume, size_bytes)?,
             VolumeCommand::RequestReconnection => {
                 volume.reconnection_size_bytes = volume.size_bytes;
+                // A connection that the gateway closes does not show its guest's end (W6).
+                volume.migration_sources.iter_mut().for_each(|source| source.session_id = None);
                 return Ok(self.publish_access_change(volume, None));
             }
             VolumeCommand::Set { max_iops, max_bandwidth, pool } => {

@@ -102,6 +102,11 @@ impl Leader {
                 if volume.transfer.is_some() || matches!(command, VolumeCommand::Detach { .. }) {
                     self.survey_attachments(&volume, &mut survey, deadline).await?;
                 }
+                if matches!(command, VolumeCommand::Transfer { .. }) && !has_no_id {
+                    let sessions = volume.iter_user_names().flat_map(|it| self.list_sessions(it));
+                    let sessions = sessions.filter(|it| self.is_session_connected(it)).collect();
+                    self.survey_sessions(sessions, volume.volume_id, &mut survey, deadline).await?;
+                }
                 return Ok(survey);
             }
             VolumeCommand::Unlock => return self.survey_claims(&volume, |_| true, deadline).await,

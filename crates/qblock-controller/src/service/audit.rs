@@ -59,7 +59,9 @@ fn get_volume_action(command: &VolumeCommand) -> &'static str {
         V::RequestReconnection => "volume.reconnect",
         V::Attach { .. } => "volume.attach",
         V::Detach { .. } => "volume.detach",
-        V::Transfer { .. } | V::RequestTransfer { .. } => "volume.transfer",
+        V::Transfer { .. } | V::RequestTransfer { .. } | V::ConfirmTransfer { .. } => {
+            "volume.transfer"
+        }
         V::DeclineTransfer { .. } => "volume.decline_transfer",
         V::Clone { .. } => "volume.clone",
         V::Set { .. } => "volume.set",

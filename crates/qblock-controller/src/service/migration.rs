@@ -13,7 +13,7 @@ use super::{HandlerError, HandlerResult};
 use crate::machine::{Command, Survey};
 
 pub(super) const MIGRATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Time in which a destination must connect after its latest request. The libvirt hook repeats the request
+/// Time in which a destination must connect after its latest request. The libvirt hook ends that limit
 /// directly before QEMU starts.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(8);
 

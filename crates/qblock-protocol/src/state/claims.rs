@@ -71,7 +71,7 @@ pub struct Transfer {
     pub awaits_connection: bool,
 }
 
-/// The source of a requested transfer, until its guest's process is known to have ended (W6).
+/// The source or abandoned destination of a transfer, until its guest's process is known to have ended (W6).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MigrationSource {
     /// `None` for the bare name.

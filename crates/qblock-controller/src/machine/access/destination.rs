@@ -73,6 +73,21 @@ impl StateMachine {
         Ok(self.publish_access_change(volume, None))
     }
 
+    /// The incoming guest's process starts on `gateway_name`, however late it connects. Its end is reported.
+    pub(in crate::machine) fn confirm_transfer(
+        &mut self,
+        mut volume: VolumeEntry,
+        gateway_name: &str,
+    ) -> CommandResult {
+        ensure_argument!(
+            volume.find_transfer_to(gateway_name).is_some(),
+            "the transfer of volume {:?} to {gateway_name:?} has ended",
+            volume.name
+        );
+        volume.transfer.iter_mut().for_each(|transfer| transfer.awaits_connection = false);
+        Ok(self.publish_access_change(volume, None))
+    }
+
     /// The guest's process on `gateway_name` has ended. If the source still runs the guest, its migration has failed.
     pub(in crate::machine) fn decline_transfer(
         &mut self,

@@ -61,7 +61,7 @@ impl Survey {
         gateway_name: &str,
     ) -> Option<u64> {
         let Some(attachment_id) = attachment_id else {
-            let claim = find_head_claim(volume, gateway_name)?;
+            let claim = find_head_claim(volume, gateway_name).filter(|claim| claim.is_gateway)?;
             let is_connected = self.get_claim_status(claim) == ClientStatus::Connected;
             return is_connected.then_some(claim.owner.session_id);
         };

@@ -1,8 +1,11 @@
 //! Hand-overs for live migrations (W6).
 
+use std::collections::BTreeSet;
+
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{
-    Claim, ClaimId, ClaimState, ClientHistory, Holder, Transfer, VolumeEntry, guard,
+    Claim, ClaimId, ClaimState, ClientHistory, ClusterVersion, Holder, MigrationSource, Transfer,
+    VolumeEntry, guard,
 };
 use shell_words::quote;
 
@@ -75,6 +78,15 @@ impl StateMachine {
             return None;
         }
         let is_withdrawal = source_name.as_ref() == Some(&destination_name);
+        let attachment_id = find_attachment_id(volume, source_name.as_ref());
+        // A process on the source, or on an abandoned destination, can outlast its right to write.
+        let abandoned_name = volume.transfer.as_ref().map(|pending| &pending.destination_name);
+        let mut left_names = BTreeSet::from_iter(source_name.iter().chain(abandoned_name));
+        left_names.remove(&destination_name);
+        let connected_sources = Vec::from_iter(left_names.into_iter().filter_map(|name| {
+            let session_id = Some(survey.find_guest_session_id(volume, attachment_id, name)?);
+            Some(MigrationSource { attachment_id, gateway_name: name.clone(), session_id })
+        }));
         if source_name.as_ref().is_some_and(|name| volume.find_transfer_to(name).is_some()) {
             // The guest has migrated, and not written since.
             if let Some(obstacle) = survey.find_responsive_holder(volume) {
@@ -97,12 +109,15 @@ impl StateMachine {
         {
             claim.state = ClaimState::Standby;
         }
-        let attachment_id = find_attachment_id(volume, source_name.as_ref());
         volume.migration_sources.retain(|source| {
             source.attachment_id != attachment_id
                 || (source.gateway_name != destination_name
-                    && Some(&source.gateway_name) != source_name.as_ref())
+                    && Some(&source.gateway_name) != source_name.as_ref()
+                    && connected_sources.iter().all(|it| it.gateway_name != source.gateway_name))
         });
+        if self.cluster().cluster_version() >= ClusterVersion::V5 {
+            volume.migration_sources.extend(connected_sources);
+        }
         if !is_withdrawal {
             let revision = self.state.get_next_revision();
             if volume.attachments.is_empty()

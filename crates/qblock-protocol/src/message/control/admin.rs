@@ -283,6 +283,11 @@ pub enum VolumeCommand {
         gateway_name: String,
         attachment_id: Option<AttachmentId>,
     },
+    /// Clears `Transfer::awaits_connection` of the pending transfer to `gateway_name`, on which the incoming
+    /// guest's process starts. Needs cluster version 5.
+    ConfirmTransfer {
+        gateway_name: String,
+    },
 }
 
 impl VolumeCommand {

@@ -173,6 +173,12 @@ impl Hook {
                 ensure!(state_result.is_ok(), "cannot confirm the transfer: {state_result:?}");
                 // The guest can have become stale since, and the transfer can have expired.
                 self.request_transfer(export, None).await?;
+                // `release` follows from here on. An expiry would not stop a bare name's late handshake.
+                if self.find_transfer(export).is_some_and(|transfer| transfer.awaits_connection) {
+                    let gateway_name = self.gateway_name.clone();
+                    let command = VolumeCommand::ConfirmTransfer { gateway_name };
+                    self.admin.change_volume(&export.volume_name, command).await?;
+                }
             } else if state_result.is_ok() {
                 self.withdraw_request(export, &request).await?;
             }

@@ -98,11 +98,28 @@ fn refuses_requested_transfer_until_former_source_has_ended() {
                 ("silence a; request-transfer c !stale guest", refused),
                 ("restart a; decline-transfer a; request-transfer c", admitted),
                 ("lose a; request-transfer c", admitted),
+                ("request-reconnection; lose a; check; request-transfer c !stale guest", refused),
                 ("lose a; check; restart a; request-transfer c", admitted),
                 ("restart a; unlock; request-transfer c", &admitted.replace("a:standby ", "")),
             ],
         );
     }
+}
+
+#[test]
+fn records_connected_gateway_that_operator_has_left() {
+    assert_states(
+        "attach a; open-id a; write a; transfer a b; open-id b; ",
+        &[
+            ("write b; restart a; request-transfer c !stale guest", "id:b holder:b"),
+            ("transfer a a; restart b; transfer c !stale guest", "id:a holder:a"),
+            ("transfer a a; lose b; check; restart b; request-transfer c", "id:a a>c holder:a"),
+        ],
+    );
+    assert_states(
+        "open a; write a; transfer a b; open b; transfer a a; restart b; ",
+        &[("request-transfer c !stale guest", "a:writer b:standby holder:a")],
+    );
 }
 
 #[test]
@@ -114,6 +131,8 @@ fn expires_requested_transfer_whose_destination_has_never_connected() {
             ("check-late; open-id b; write b !OtherGateway", "id:a holder:a"),
             ("open-id b; check; restart b; check-late", "id:a a>b holder:a"),
             ("silence b; check-late", "id:a a>b holder:a"),
+            ("confirm-transfer b; check-late", "id:a a>b holder:a"),
+            ("check-late; confirm-transfer b !has ended", "id:a holder:a"),
             ("close a; check-late", "id:a a>b holder:a"),
             ("transfer a b; request-transfer b; check-late", "id:a a>b holder:a"),
         ],

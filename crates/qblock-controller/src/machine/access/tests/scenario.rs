@@ -100,6 +100,10 @@ impl Scenario {
                 gateway_name: name.into(),
                 attachment_id: self.attachment_id,
             },
+            ["confirm-transfer", name] => {
+                VolumeCommand::ConfirmTransfer { gateway_name: name.into() }
+            }
+            ["request-reconnection"] => VolumeCommand::RequestReconnection,
             ["decline-transfer", name] => VolumeCommand::DeclineTransfer {
                 gateway_name: name.into(),
                 attachment_id: self.attachment_id,
