@@ -25,3 +25,8 @@ The hook relied on a `release` call after each `migrate`. libvirt sends one only
 ## Cost
 
 A stopped guest that is moved with `--offline` needs `volume transfer`. The leader asks both gateways twice a second until the destination connects, and the source until its guest has left.
+
+## Review
+
+An independent model-run test broke the first version in three ways, all fixed. `start` succeeded if the cluster did not reply, and now fails while the file exists. It took a connection on the destination for the
+guest's arrival, and now needs the end of the source's process. It also refused a renamed guest for good. `booting_guest_uses_transfer.py` and `renamed_guest_cannot_start.py` show them.

@@ -1,21 +1,17 @@
 #!/usr/bin/env python3
-"""Promise: a guest that boots never uses the transfer of a migration (docs/fleet.md; N4, N10).
+"""Promise: a guest that boots never uses the transfer of a migration (docs/fleet.md).
 
   default  A migration's destination crashes after its QEMU has connected. The guest's copy there starts while the
-           controllers do not reply. With --offline, an offline migration replaces the crashed one.
+           cluster does not reply (no network yet). With --offline, an offline migration replaces the crashed one.
   --idle   The source's gateway has restarted, so the idle guest has no connection. Its migration is cancelled, with
            `release`. The copy then starts.
-  --control  Leaves out the controllers' pause or the restart.
+  --control  Leaves out the cluster's pause or the restart.
 """
 
-import os
 import signal
 import sys
-import time
 
 import nbd
-
-sys.path.insert(0, os.environ.get("QBLOCK_SOURCE", ".") + "/tests/bugs/migration")
 from libvirt_hook import run_hook
 from qemu_io import QemuIo
 from separate_processes import Cluster, print_progress, run_scenario, write_file
@@ -38,19 +34,18 @@ def list_failures():
         else:
             run_hook(cluster, 1, [export_name], "start", definition).check_returncode()
             incoming = QemuIo(cluster.get_socket_path(1), export_name)
-            time.sleep(2)
             incoming.process.kill()
             incoming.process.wait()
         if is_idle:
             run_hook(cluster, 1, [export_name], "release").check_returncode()
-        source.check_command("write -P 1 0 64k")
-        paused_names = cluster.list_names("controller") if has_trigger and not is_idle else []
+        paused_names = cluster.list_names("controller") + cluster.list_names("node") if has_trigger and not is_idle else []
         for name in paused_names:
             cluster.processes[name].send_signal(signal.SIGSTOP)
         result = run_hook(cluster, 1, [export_name], "start")
         print_progress(f"start: exit_status={result.returncode} {result.stderr.strip()}")
         for name in paused_names:
             cluster.processes[name].send_signal(signal.SIGCONT)
+        cluster.wait_until_healthy()
         failures = []
         if result.returncode == 0:
             try:

@@ -1,21 +1,16 @@
 #!/usr/bin/env python3
-"""Promise N8, N10: the hook affects no other operation, and each refusal's stated remedy works.
+"""Promise: the hook affects no other operation, and each refusal's stated remedy works.
 
 Trigger: a guest migrates, does not write one of its disks, and stops. It starts again under another name.
 --control: it keeps its name.
 """
 
-import os
-import signal
 import sys
-import time
 
-import nbd
 
-sys.path.insert(0, os.environ.get("QBLOCK_SOURCE", ".") + "/tests/bugs/migration")
 from libvirt_hook import run_hook
 from qemu_io import QemuIo
-from separate_processes import Cluster, print_progress, run_scenario, write_file
+from separate_processes import Cluster, run_scenario
 
 
 def list_failures():
@@ -29,7 +24,6 @@ def list_failures():
         run_hook(cluster, 1, [export_name], "start", definition).check_returncode()
         destination = QemuIo(cluster.get_socket_path(1), export_name)
         destination.check_command("read -P 1 0 64k")
-        time.sleep(2)
         source.close()
         run_hook(cluster, 0, [export_name], "release").check_returncode()
         destination.close()

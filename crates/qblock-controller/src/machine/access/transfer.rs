@@ -50,6 +50,14 @@ impl StateMachine {
         if is_implicit && !(is_withdrawal && pending.is_some()) {
             check_only_guest(&volume, source_name.as_ref(), Some(&destination_name), survey)?;
         }
+        // An operator who names a source without a connection states that its guest is the rightful one.
+        let attachment_id = find_attachment_id(&volume, source_name.as_ref());
+        if let Some(name) = source_name.as_ref().filter(|_| !is_implicit)
+            && survey.find_guest_session_id(&volume, attachment_id, name).is_none()
+        {
+            (volume.migration_sources)
+                .retain(|it| (it.attachment_id, &it.gateway_name) != (attachment_id, name));
+        }
         // An operator's transfer does not expire.
         volume.transfer.iter_mut().for_each(|transfer| transfer.awaits_connection = false);
         Ok(match self.replace_transfer(&mut volume, source_name, destination_name, survey) {

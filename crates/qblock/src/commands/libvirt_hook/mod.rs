@@ -164,13 +164,15 @@ impl Hook {
 
     /// `is_incoming` tells whether a request's token belongs to the guest that starts.
     async fn admit_start(&self, disks: &[Disk], is_incoming: impl Fn(&str) -> bool) -> Result<()> {
-        let state_result = self.admin.fetch_state().await.map(drop);
+        self.admin.fetch_state().await.context(
+            "cannot tell whether a migration to this hypervisor has left a transfer; start the \
+             guest again once the cluster replies",
+        )?;
         let requests = Vec::from_iter(disks.iter().filter_map(|Disk { export, .. }| {
             Some((export, self.get_request_file(export).read_request()?))
         }));
         for (export, request) in requests {
             if request.token.as_deref().is_some_and(&is_incoming) {
-                ensure!(state_result.is_ok(), "cannot confirm the transfer: {state_result:?}");
                 // The guest can have become stale since, and the transfer can have expired.
                 self.request_transfer(export, None).await?;
                 // `release` follows from here on. An expiry would not stop a bare name's late handshake.
@@ -179,7 +181,7 @@ impl Hook {
                     let command = VolumeCommand::ConfirmTransfer { gateway_name };
                     self.admin.change_volume(&export.volume_name, command).await?;
                 }
-            } else if state_result.is_ok() {
+            } else {
                 self.withdraw_request(export, &request).await?;
             }
         }
@@ -188,8 +190,16 @@ impl Hook {
 
     /// Fails if a guest that boots could use the transfer of `request`.
     async fn withdraw_request(&self, export: &ExportName, request: &Request) -> Result<()> {
-        let is_same_guest = request.guest_name == self.guest_name;
-        if is_same_guest && self.find_requested_transfer(export, request).is_some() {
+        let can_run_on_source = || {
+            let source_name = self.find_transfer(export).and_then(|transfer| transfer.source_name);
+            self.find_volume(export).is_some_and(|volume| {
+                (volume.migration_sources.iter())
+                    .any(|source| Some(&source.gateway_name) == source_name.as_ref())
+            })
+        };
+        // Another guest's migration can still be in progress.
+        let is_over = request.guest_name == self.guest_name || !can_run_on_source();
+        if is_over && self.find_requested_transfer(export, request).is_some() {
             self.decline_transfer(export).await?;
         }
         let Some(transfer) = self.find_requested_transfer(export, request) else {
@@ -197,7 +207,7 @@ impl Hook {
         };
         // Otherwise the guest has arrived earlier, or an operator has confirmed the transfer.
         ensure!(
-            is_same_guest && !transfer.awaits_connection,
+            !can_run_on_source() && !transfer.awaits_connection,
             "volume {:?} has a transfer for the migration of guest {:?}, which can still run on \
              {source_name:?}; if it is stopped, run `qblock volume transfer {} --from {} --to {}`",
             export.volume_name,
