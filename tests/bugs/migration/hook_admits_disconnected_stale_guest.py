@@ -3,6 +3,7 @@
 
   default      ID. A migration to gateway-2 has completed, and its source still exists. `volume resize --reconnect` follows.
   --operator   ID. That migration used `volume transfer --to`. The source's gateway restarts.
+               With --idle, that gateway also restarts before the transfer, so the source has no connection at it.
   --withdrawn  A migration to gateway-2 is withdrawn, but its QEMU remains. That gateway restarts. With --bare: no ID.
   --control    Leaves out the resize or the restart.
 """
@@ -29,6 +30,9 @@ def list_failures():
 
         source = QemuIo(cluster.get_socket_path(0), export_name, 2)
         source.check_command("write -P 1 0 64k")
+        if "--idle" in sys.argv:
+            cluster.restart_process("gateway-0")
+            cluster.wait_until_healthy()
         if "--operator" in sys.argv:
             cluster.run_qblock("volume", "transfer", "disk", "--to", "gateway-2")
         else:
