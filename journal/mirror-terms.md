@@ -43,4 +43,5 @@ Seconds for one cycle between two local clusters of three nodes, with debug buil
 | Fourth cycle of those volumes | 14.3, 6.6, 6.9 | 12.3, 5.7, 7.0 |
 
 A new replica takes two further commands. Each step also takes one round trip to the source's leader, which these runs do not show for distant sites.
+With that round trip, a first copy of 1,000 unchanged snapshots exceeded a script's 180 s on the loaded machine, which the earlier build beside it met. A copy that only seals the head now omits it.
 No mirror runs between the upgrade of a site's controllers and the finalization at both sites.

@@ -187,6 +187,20 @@ impl Entries<'_> {
         Ok(())
     }
 
+    /// Follows a copy. Takes the cached entries if its one seal is the replica's only new layer, because the replica
+    /// then has nothing that the known source lacks. That spares each unchanged snapshot a call of the source.
+    pub fn advance_after_own_seal(&mut self) -> Result<bool> {
+        let cached = self.cycle.get_cached_entries(self.source.volume_id)?;
+        let is_own_seal = self.get_conditions() == cached.get_conditions()
+            && (self.target.as_ref().zip(cached.target.as_ref())).is_some_and(
+                |(previous, next)| next.head_layer_id == previous.head_layer_id.next(),
+            );
+        if is_own_seal {
+            *self = cached;
+        }
+        Ok(is_own_seal)
+    }
+
     /// Omits the replica's content, which this cycle's copies change.
     fn get_conditions(&self) -> (MirrorCondition, Option<MirrorCondition>) {
         let target = self.target.as_deref().map(MirrorCondition::from_source);

@@ -15,6 +15,7 @@ pub(super) fn format_snapshot_prefix(link_id: u32) -> String {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
+    FreeNames,
     CreateSnapshot,
     /// `keeps_head` is set for a snapshot that is older than the replica's head.
     CopySnapshot {
@@ -173,6 +174,9 @@ impl<'a> Pair<'a> {
         first_layer_id: LayerId,
         required_layer_ids: &BTreeSet<LayerId>,
     ) -> Option<Step> {
+        if !self.list_name_conflicts().is_empty() {
+            return Some(Step::FreeNames);
+        }
         let recent = (self.source.iter_live_snapshots())
             .filter(|snapshot| snapshot.layer_id >= first_layer_id && self.is_own(snapshot));
         let recent_ids = Vec::from_iter(recent.map(|snapshot| snapshot.layer_id));

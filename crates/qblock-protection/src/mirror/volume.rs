@@ -162,9 +162,9 @@ impl Entries<'_> {
     async fn copy_missing_snapshots(&mut self, first_layer_id: LayerId, task: &Task) -> Result<()> {
         let mut snapshot_count = 0;
         loop {
-            self.free_snapshot_names().await?;
             match self.create_pair().plan_step(first_layer_id, &task.required_layer_ids) {
                 None => return Ok(()),
+                Some(Step::FreeNames) => self.free_snapshot_names().await?,
                 Some(Step::CreateSnapshot) => {
                     snapshot_count += 1;
                     ensure!(snapshot_count <= MAX_SNAPSHOTS_PER_ATTEMPT, OutdatedEntries);
@@ -178,6 +178,9 @@ impl Entries<'_> {
                 }
                 Some(Step::CopySnapshot { layer_id, keeps_head }) => {
                     self.copy_snapshot(layer_id, keeps_head).await?;
+                    if self.advance_after_own_seal()? {
+                        continue;
+                    }
                 }
             }
             self.reload_entries().await?;

@@ -4,6 +4,7 @@ use qblock_protocol::MAX_CLONE_DEPTH;
 use qblock_protocol::message::control::ProtectionCommand;
 
 use super::site::run_sites;
+use crate::support::BLOCK;
 
 #[test]
 fn protects_replica_of_protected_parent_outside_pool() {
@@ -64,7 +65,8 @@ fn keeps_head_of_synchronized_replica_without_snapshots_while_it_copies_parent()
         second.delete_all_snapshots("disk").await;
         first.create_clone("disk", "old", "clone").await;
 
-        second.run_cycle(first).await.unwrap();
+        // A head that the parent had replaced would need a second copy.
+        assert_eq!(second.run_cycle(first).await.unwrap().copied_bytes, BLOCK);
 
         assert_eq!([second.read_value("disk").await, second.read_value("clone").await], [2, 1]);
         second.promote_disk(false).await.unwrap();
