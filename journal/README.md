@@ -190,3 +190,4 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [review-of-0.3](review-of-0.3.md): Attempts to refute the last protocol changes and the impossibility arguments of 0.3.0.
 - [review-of-adoption-and-pacing](review-of-adoption-and-pacing.md): Attempts to refute the changes since 8c19da7f, and their changed tests.
 - [review-of-release-test-changes](review-of-release-test-changes.md): The last test changes before 0.3.0.
+- [review-of-0.4-test-changes](review-of-0.4-test-changes.md): Whether each test that 0.4.0 changed is as strict as before.

@@ -17,7 +17,7 @@ Another independent test had `block locate` name an overwritten version from a m
 ## Cost
 
 The reachable members hold the same records for an acknowledged write as for one that has reached only one of them. So beside an absent member, a write that is in flight for over 2 s counts as below quorum again.
-A false alarm is the lesser harm, and a second run ends it.
+A false alarm is the lesser harm, and a run without load ends it.
 
 ## Tests
 

@@ -109,6 +109,12 @@ class LocalCluster:
             raise RuntimeError(f"arguments={arguments} failed: {result.stderr}")
         return result
 
+    def transfer_volume(self, name, destination_name, source_name):
+        """Passes `source_name` only if the transfer is refused without it."""
+        arguments = ("volume", "transfer", name, "--to", destination_name)
+        result = self.run_qblock(*arguments, check=False)
+        return self.run_qblock(*arguments, "--from", source_name) if result.returncode else result
+
     def get_volume_info(self, name):
         return json.loads(self.run_qblock("volume", "info", name, "--json").stdout)
 

@@ -25,7 +25,7 @@ def test_failover():
         time.sleep(6)
         replacement = cluster.start_qemu(2, "quickstart")
         if not IS_CONTROL:
-            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1", "--from", "gateway-0")
+            cluster.transfer_volume("quickstart", "gateway-1", "gateway-0")
         errors = [replacement.run_command("write -P 5 0 4k"), destination.run_command("write -P 0xee 0 4k")]
         value = cluster.open_export(2, "quickstart").pread(1, 0)[0]
         return not any(errors), f"{value=:#x}; the writes of the replacement and the stale guest: {errors=}"

@@ -25,7 +25,7 @@ def test_stale_guest():
             transfer = cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0", check=HAS_ID)
             assert HAS_ID or "volume unlock" in transfer.stderr, transfer
         if "--withdraw" in sys.argv:
-            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1", "--from", "gateway-1")
+            cluster.transfer_volume("quickstart", "gateway-1", "gateway-1")
             guest.process.communicate(b"quit\n")
         error = cluster.run_stale_command(0, stale_guest, "write -P 0xaa 0 64k")
         live_error = None if "--withdraw" in sys.argv else guest.run_command("write -P 0xcc 64k 64k")

@@ -38,7 +38,7 @@ def test_withdrawal():
         transfer = cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0", check=False)
         assert "volume unlock" in transfer.stderr, transfer
         stale_guest.check_command("read 0 4k")
-        withdrawal = cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1", "--from", "gateway-1")
+        withdrawal = cluster.transfer_volume("quickstart", "gateway-1", "gateway-1")
         assert "stays on" in withdrawal.stdout
         guest.check_command("write -P 0xbb 0 4k")
         guest.process.communicate(b"quit\n")
