@@ -26,7 +26,7 @@ These three changes were made together, after which the longest probe took 8.4 s
 
 - A write that one member refuses had reserved its slots on the other two in each attempt. It now asks the exhausted member first.
 - Slots that are reserved for incoming copies had counted as being freed.
-- Continuous overwrites beyond their share can keep every free slot. They now yield to a new block that has waited 1 s longer.
+- By reading, continuous overwrites beyond their share can keep every free slot, although 32 such writers did not in the simulator. They now yield to a new block that has waited 1 s longer.
 
 Ending an attempt at a veto also during the persistence step was wrong: a majority that has persisted the blocks may proceed, and two simulator tests failed.
 

@@ -13,7 +13,7 @@ The accepts of one round also arrived so far apart that the first member resolve
 
 ## Fix
 
-- Only time without a quorum counts toward `EIO`: a round that a majority answers, and that fails by a rejection, restarts the timeout.
+- Only time without a quorum counts toward `EIO`: a round that a majority answers, and that fails by a rejection within its attach epoch, restarts the timeout.
 - A node closes a connection for its credits only once the client has sent no write for 2 s. Closing frees nothing sooner, because the slots are retained until the client releases them.
 
 ## Cost

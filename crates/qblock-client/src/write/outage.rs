@@ -19,7 +19,11 @@ impl Round {
     /// Returns whether a majority answers, and the round has failed because a member or a reader has
     /// resolved its blocks before the last accept arrived.
     pub fn is_preempted(&self) -> bool {
-        let is_rejection = |result: &Result<(), _>| matches!(result, Err(BlockError::Rejected(_)));
+        // No retry can exceed the promise to a later attach epoch.
+        let is_rejection = |result: &Result<(), _>| {
+            matches!(result, Err(BlockError::Rejected(rejection))
+                if rejection.promise.attach_epoch <= self.header.attach_epoch)
+        };
         // A call fails after this time unless the node makes progress.
         let has_outlasted_timeout =
             self.start_time.elapsed() > self.context.cluster.config().call_timeout;

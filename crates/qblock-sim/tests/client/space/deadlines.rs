@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use qblock_client::{ErrorKind, Volume};
 use qblock_protocol::message::block::Stage;
 use qblock_protocol::timeouts::{MIN_SPACE_TIMEOUT, SPACE_TIMEOUT};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{fill_volume, run_on_full_cluster};
 use crate::support::{
     BLOCK, PAGE, STRIPE, assert_content, assert_zeros, create_config, create_options,
-    create_volume, generate_data, get_error_kind, get_share_slots, measure_duration, open_as,
+    create_volume, generate_data, get_error_kind, get_share_slots, measure_duration,
     record_requests, run_on_three_nodes, run_scenario, write_data,
 };
 
@@ -123,35 +123,33 @@ fn stages_nothing_on_other_members_while_exhausted_member_refuses_write() {
 }
 
 #[test]
-fn completes_new_blocks_while_continuous_overwrites_take_all_free_slots() {
-    run_scenario(create_options(&[160; 3]), create_config("first"), async |cluster, _, volume| {
-        let (share_bytes, mut volumes) = (u64::from(get_share_slots()) * BLOCK, Vec::new());
-        for name in (0..32).map(|index| format!("guest-{index}")) {
-            create_volume(cluster, &name, false).await;
-            volumes.push(open_as(cluster, &name, &name).await);
-            write_data(&volumes[volumes.len() - 1], 0, share_bytes, 1).await;
+fn defers_overwrite_beyond_its_share_to_new_block_that_waits_for_other_overwrites() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, 20 * STRIPE, 1).await;
+        cluster.wait_until_healed().await;
+        let mut reservations = Vec::new();
+        for node in cluster.list_running_nodes() {
+            let slot_count =
+                node.store().count_available_slots(SpaceClass::NewBlock) + get_share_slots() - 1;
+            reservations
+                .push(node.store().reserve(SpaceClass::Overwrite, slot_count).await.unwrap());
+            assert!(node.store().count_available_slots(SpaceClass::Overwrite) > 0);
         }
-        volume.attach().await.unwrap();
-        let latency = Duration::from_millis(50);
-        for name in cluster.list_node_names() {
-            cluster.get_disk(&name).set_latency(latency..=latency);
-        }
-        let is_finished = Cell::new(false);
-        let overwrites = volumes.iter().map(async |volume| {
-            while !is_finished.get() {
-                write_data(volume, 0, share_bytes, 2).await;
-            }
-        });
 
-        let (_, duration) = join(join_all(overwrites), async {
-            sleep(MIN_SPACE_TIMEOUT).await;
-            let duration = measure_duration(write_data(&volume, 0, 3 * share_bytes, 3)).await;
-            is_finished.set(true);
-            duration
-        })
+        let (_, duration, ()) = join3(
+            write_data(&volume, 30 * STRIPE, 2 * BLOCK, 2),
+            async {
+                sleep(Duration::from_secs(2)).await;
+                measure_duration(write_data(&volume, 0, BLOCK, 3)).await
+            },
+            async {
+                sleep(Duration::from_secs(3)).await;
+                drop(reservations);
+            },
+        )
         .await;
 
-        assert!(duration < MAX_REPLY_DURATION, "duration={duration:?}");
+        assert!(duration >= Duration::from_secs(1), "duration={duration:?}");
     });
 }
 
