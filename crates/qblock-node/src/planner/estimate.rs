@@ -11,9 +11,12 @@ use super::plan::{BlockedReasons, Planner};
 use super::receivers::BlockedReason;
 use super::view::NodeView;
 
-/// From each of these fractions of the cluster's write limits on, the longest wait for reclamation.
+/// Fractions of the cluster's write limits.
+const FULL_FRACTION: f64 = 0.975;
+const NEARLY_FULL_FRACTION: f64 = 0.9;
+/// From each of these fractions on, the longest wait for reclamation.
 const RECLAMATION_TIMEOUTS: [(f64, Duration); 2] =
-    [(0.975, FULL_SPACE_TIMEOUT), (0.9, NEARLY_FULL_SPACE_TIMEOUT)];
+    [(FULL_FRACTION, FULL_SPACE_TIMEOUT), (NEARLY_FULL_FRACTION, NEARLY_FULL_SPACE_TIMEOUT)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ReclamationEstimate {
@@ -62,16 +65,30 @@ impl Planner {
     /// Returns the time for which a new block may wait for reclamation, unless the cluster has ample
     /// space. In a busy cluster that is nearly full, some move is always in progress, and frees little.
     pub(super) fn select_reclamation_timeout(&self, view: &NodeView<'_>) -> Option<Duration> {
+        let (fill, write_limit) = self.estimate_cluster_fill(view)?;
+        let mut timeouts = RECLAMATION_TIMEOUTS.into_iter();
+        timeouts.find(|(fraction, _)| fill >= fraction * write_limit).map(|(_, timeout)| timeout)
+    }
+
+    /// Returns whether the cluster is full, and has no node with ample space such as a new one.
+    pub(super) fn is_cluster_evenly_full(&self, view: &NodeView<'_>) -> bool {
+        let fills = self.estimate_cluster_fill(view).zip(view.observations.cluster_space);
+        fills.is_some_and(|((fill, write_limit), space)| {
+            fill >= FULL_FRACTION * write_limit
+                && space.min_fill >= NEARLY_FULL_FRACTION * write_limit
+        })
+    }
+
+    /// Returns the cluster's fill with the missing copies and without reservations, and its write limit.
+    pub(super) fn estimate_cluster_fill(&self, view: &NodeView<'_>) -> Option<(f64, f64)> {
         let (write_limit, reserved_fraction) = (self.candidates.receivers.as_ref()).map_or_else(
             || (view.queries.compute_write_limit(view.space.capacity_slots), 0.0),
             |receivers| (receivers.mean_write_limit, receivers.reserved_fraction),
         );
         let missing_fraction =
             f64::from(view.space.missing_copy_slots) / f64::from(view.space.capacity_slots.max(1));
-        let fill =
-            view.observations.cluster_space?.mean_fill - reserved_fraction + missing_fraction;
-        let mut timeouts = RECLAMATION_TIMEOUTS.into_iter();
-        timeouts.find(|(fraction, _)| fill >= fraction * write_limit).map(|(_, timeout)| timeout)
+        let mean_fill = view.observations.cluster_space?.mean_fill;
+        Some((mean_fill - reserved_fraction + missing_fraction, write_limit))
     }
 
     /// A receiver without free space does not count, because it may only be confirming its rows.

@@ -18,6 +18,7 @@ mod offers;
 mod pairs;
 mod plan;
 mod receivers;
+mod relocation_budget;
 #[cfg(test)]
 mod tests;
 mod view;

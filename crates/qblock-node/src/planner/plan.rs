@@ -24,6 +24,7 @@ use super::growth::FillHistory;
 use super::offers::{OfferResult, Offers};
 use super::pairs::{Pairs, REPLICA_SETS_PER_NODE};
 use super::receivers::{BlockedReason, OfferRequest};
+use super::relocation_budget::RelocationBudget;
 use super::view::NodeView;
 use crate::MembershipConfig;
 use crate::group_shares::GroupShares;
@@ -75,6 +76,9 @@ pub(super) struct Planner {
     pub(super) pressure: Pressure,
     pub(super) fill_history: FillHistory,
     pairs: Pairs,
+    relocation_budget: RelocationBudget,
+    /// This node's capacity, while its relocations count against `relocation_budget`.
+    budget_capacity_slots: Option<u32>,
     /// Belongs to the latest list of demands.
     group_balance: Option<GroupBalance>,
     imbalance_time: Option<Instant>,
@@ -94,6 +98,8 @@ impl Planner {
             pressure: Pressure::None,
             fill_history: FillHistory::default(),
             pairs: Pairs::default(),
+            relocation_budget: RelocationBudget::default(),
+            budget_capacity_slots: None,
             group_balance: None,
             imbalance_time: None,
             rebalance_refusal_time: None,
@@ -118,6 +124,11 @@ impl Planner {
         let status = result.as_ref().map(|(status, _)| status);
         if status != Some(&OfferStatus::Completed) {
             self.pairs.remove_receiver(offer.change.joining);
+        } else if let Some(capacity_slots) = self.budget_capacity_slots
+            && matches!(offer.reason, ChangeReason::Full | ChangeReason::HighWater)
+        {
+            let fraction = f64::from(offer.count_slots()) / f64::from(capacity_slots.max(1));
+            self.relocation_budget.record_move(fraction);
         }
         if offer.reason == ChangeReason::Rebalance && status == Some(&OfferStatus::Busy) {
             self.rebalance_refusal_time = Some(now);
@@ -141,6 +152,7 @@ impl Planner {
             self.candidates.expire(view.now, fetch_interval);
         }
         self.update_replacement_offer_count(view, &demands);
+        self.update_relocation_budget(view);
         let (mut offers, mut blocked_reasons) = (Vec::new(), BlockedReasons::new());
         loop {
             let pair_count = self.pairs.len();
@@ -169,6 +181,16 @@ impl Planner {
             self.pressure = Pressure::None;
         }
         PlannerAction::Apply(plan)
+    }
+
+    /// A node that exceeds a lowered quota must relocate whatever the cluster gains.
+    fn update_relocation_budget(&mut self, view: &NodeView<'_>) {
+        if let Some((fill, _)) = self.estimate_cluster_fill(view) {
+            self.relocation_budget.record_cluster_fill(view.now, fill);
+        }
+        let is_limited = self.is_cluster_evenly_full(view)
+            && view.space.needed_slots <= view.space.repair_limit_slots;
+        self.budget_capacity_slots = is_limited.then_some(view.space.capacity_slots);
     }
 
     fn get_fetch_interval(&self, view: &NodeView<'_>) -> Duration {
@@ -355,6 +377,9 @@ impl Planner {
         // otherwise pass its copies on to receivers that are about to cross it too.
         let stall_timeout = self.config.heartbeat_interval * STALL_INTERVAL_COUNT;
         let is_replacing = view.is_recent(self.candidates.get_replacement_time(), stall_timeout);
+        // A relocation can make room for a replacement that has stalled.
+        let is_budget_spent =
+            self.relocation_budget.is_spent() && self.candidates.get_replacement_time().is_none();
         // Hundreds of senders can wait for a few new nodes, for hours.
         let is_paused =
             view.is_recent(self.rebalance_refusal_time, self.config.heartbeat_interval / 2);
@@ -364,6 +389,13 @@ impl Planner {
         let reason = goal.reason;
         match reason {
             _ if reason >= ChangeReason::HighWater && is_replacing => 0,
+            ChangeReason::Full | ChangeReason::HighWater
+                if self.budget_capacity_slots.is_some()
+                    && goal.excess_slots.is_some()
+                    && (is_replacing || is_budget_spent) =>
+            {
+                0
+            }
             ChangeReason::Rebalance if is_paused => 0,
             ChangeReason::Rebalance if is_bulk => BULK_OFFER_COUNT,
             _ if reason > ChangeReason::HighWater => 1,

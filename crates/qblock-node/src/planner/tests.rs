@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qblock_protocol::message::change::{ChangeReason, OfferStatus};
-use qblock_protocol::message::control::{Candidate, SpaceReport};
+use qblock_protocol::message::control::{Candidate, SpaceReport, SpaceSummary};
 use qblock_protocol::{
     ClusterState, GroupEntry, GroupEpoch, GroupId, Liveness, NodeEntry, NodeId, Revision,
     StateUpdate,
@@ -130,6 +130,7 @@ fn create_space(required_slots: u32) -> SpaceReport {
         capacity_bytes: convert_slots_to_bytes(RECEIVER_SLOTS),
         required_bytes: convert_slots_to_bytes(required_slots),
         available_bytes: convert_slots_to_bytes(RECEIVER_SLOTS * 97 / 100 - required_slots),
+        write_limit_bytes: convert_slots_to_bytes(RECEIVER_SLOTS * 97 / 100),
         ..SpaceReport::default()
     }
 }
@@ -163,6 +164,25 @@ fn exceeds_high_water_of_receiver_only_if_no_set_has_another() {
 
     let plan = Fixture::new(800, &[(2, 9590)], Liveness::Up).create_plan();
     assert_eq!(list_receiver_indexes(&plan), [2]);
+}
+
+#[test]
+fn stops_relocating_in_full_cluster_that_gains_nothing_until_node_has_ample_space() {
+    let mut fixture = Fixture::new(1030, &[(4, 9000)], Liveness::Up);
+    let mut count_offers = |min_fill| {
+        fixture.observations.refusal_time = Some(fixture.now);
+        let (mean_fill, has_free_space, missing_copy_bytes) = (0.96, true, 0);
+        fixture.observations.cluster_space =
+            Some(SpaceSummary { mean_fill, min_fill, has_free_space, missing_copy_bytes });
+        let offers = fixture.create_plan().offers;
+        for offer in &offers {
+            let result = Some((OfferStatus::Completed, create_space(9000)));
+            fixture.planner.handle_offer_result(fixture.now, offer, &result);
+        }
+        offers.len()
+    };
+
+    assert_eq!([0.9, 0.9, 0.0].map(&mut count_offers), [1, 0, 1]);
 }
 
 #[test]

@@ -356,6 +356,44 @@ fn keeps_space_from_new_blocks_for_copies_of_node_within_grace_period() {
     });
 }
 
+/// An open bug; see `journal/bugs/full-cluster-keeps-relocating.md`.
+#[test]
+#[should_panic(expected = " remain")]
+fn replaces_down_node_of_full_cluster_within_grace_period_in_space_kept_for_it() {
+    Cluster::run(create_options(vec![SLOT_COUNT; 7], 7), async |cluster| {
+        fill_cluster(&cluster, 0.55).await.unwrap();
+        let member = cluster.borrow_state().find_node("node-3").unwrap().to_member();
+        let count_groups = || {
+            let state = cluster.borrow_state();
+            state.iter_groups().filter(|(_, group)| group.members.contains(&member)).count()
+        };
+        let group_count = count_groups();
+        let delay_rule = cluster.network().add_rule(RuleAction::Drop, move |message| {
+            (message.decode_request::<OfferGroups>())
+                .is_some_and(|request| request.offer.change.leaving == member)
+        });
+        cluster.kill_process("node-3");
+        sleep(Duration::from_secs(10)).await;
+        let mut block_indexes = (1 << 20..).step_by(BLOCK_STRIDE as usize);
+        let mut write_blocks = async || {
+            let pages = block_indexes.by_ref().take(16).map(get_first_page);
+            let results = join_all(pages.map(|pages| cluster.write(WRITER, VOLUME, pages))).await;
+            results.iter().any(Result::is_ok)
+        };
+        while write_blocks().await {}
+
+        cluster.network().remove_rule(delay_rule);
+        for _ in 0..30 {
+            write_blocks().await;
+            sleep(Duration::from_millis(500)).await;
+        }
+
+        assert_eq!(cluster.borrow_state().find_node("node-3").unwrap().liveness, Liveness::Down);
+        let remaining_count = count_groups();
+        assert!(remaining_count < group_count / 5, "{remaining_count} of {group_count} remain");
+    });
+}
+
 /// An open bug; see `journal/bugs/no-space-for-missing-copies.md`.
 #[test]
 #[should_panic(expected = "groups lack a member")]
