@@ -45,3 +45,14 @@ Seconds for one cycle between two local clusters of three nodes, with debug buil
 A new replica takes two further commands. Each step also takes one round trip to the source's leader, which these runs do not show for distant sites.
 With that round trip, a first copy of 1,000 unchanged snapshots exceeded a script's 180 s on the loaded machine, which the earlier build beside it met. A copy that only seals the head now omits it.
 No mirror runs between the upgrade of a site's controllers and the finalization at both sites.
+
+## Random switches
+
+An independent model-run test ran `experiments/random-switches/random_switches.py` on the first build with these rules: 24 volumes, both mirror services, and `--once` cycles beside them.
+No run lost an acknowledged write or had two writable sites, and each converged without a resync.
+
+| Seed | Switches | Cancellations | Writes | Mirror kills | Pauses | Link cuts |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 522 | 71 | 4,029 | 18 | 15 | 12 |
+| 3 | 522 | 74 | 3,967 | 16 | 16 | 9 |
+| 2, in a variant with 22 kills of controllers or nodes and 7 pauses of leaders | 620 | 96 | 4,841 | 21 | 13 | 18 |
