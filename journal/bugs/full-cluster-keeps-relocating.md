@@ -31,7 +31,7 @@ In a cluster that stays above 94.6%, a node that has spent its budget refuses ne
 
 A down node's copies still wait for the grace period. Admitting an early replacement into the kept slots restored all 648 groups of two stopped nodes within 12 s on real processes.
 But `keeps_space_from_new_blocks_for_copies_of_node_within_grace_period` then ended with two groups that fit nowhere, and with four when the receivers could fill up to the repair limit.
-Five nodes were above 97%, and the sixth had 93% and kept 20 slots that no relocation may use. So that change was left out; the last groups need a relocation that makes room for them.
+Five nodes were above 97%, and the sixth had 93% and kept 20 slots that no relocation may use. So that change was left out (`experiments/early-replacement.patch`, which also has the landed budget); the last groups need a relocation that makes room for them.
 The measurement above included it, without effect, since no node was down. Relocations can also still take all joins of a receiver, until their senders learn of the replacement.
 
 ## Tests

@@ -70,6 +70,8 @@ fn refuses_transfer_without_source_while_other_gateway_has_connection_of_id() {
         &[
             ("request-transfer c !stale guest; transfer c !stale guest", "id:b holder:b"),
             ("request-transfer a !stale guest; request-transfer b !stale guest", "id:b holder:b"),
+            // An unlock ends the record of the former source, but not its connection.
+            ("unlock; request-transfer c !stale guest", "id:b holder:b"),
             ("close a; request-transfer b !only", "id:b holder:b"),
             ("close a; request-transfer c", "id:b b>c holder:b"),
         ],
