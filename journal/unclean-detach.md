@@ -50,9 +50,8 @@ a majority, against promise 3. By calculation, ten volumes suffice with two of s
 | A time per group, after which no default applies | Ending that state needs a listing for every volume, or one exception for each again |
 | **Store each set of excluded groups once** | A volume keeps its earlier defaults while a group is still excluded from the later ones |
 
-The floor of each volume and group is what it was, so the protocol is unchanged. A set takes at most 8 KiB, and the sets may take a sixteenth of
-the snapshot area: 16 of the largest on a small node. They end with the unclean marks. Only if one outage passes through more distinct
-sets than fit does a merge fall back to single exceptions.
+The floor of each volume and group is what it was, so the protocol is unchanged. A set takes at most 8 KiB, and the sets end with the unclean marks.
+[Merging floors in batches](floors-in-batches.md) has how their number is bounded.
 
 ## A restarted gateway that only reads
 

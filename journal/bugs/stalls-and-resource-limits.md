@@ -14,7 +14,7 @@ Stalls of seconds with 1,000 nodes and on a large node; a request of 77 s; gatew
 | Stalls on a node with 60 million copies | Slowness. Not run again: it takes 35 GB and an idle machine | The store's `large_table` covers the simulated cause |
 | Gateway memory | No growth: 240 connections to 24 volumes sent reads and writes of 256 KiB without a limit for 96 s, and 12 samples were 664 to 674 MiB (debug build of b1461b5, busy machine). The earlier 3 GiB was [the cache and the allocator](../waits-behind-slow-members.md#a-gateways-memory-at-tenfold-overload). [Block status requests](block-status-exhausts-memory.md) were another cause, and are fixed | None |
 | QEMU did not reconnect over TCP | Not reproduced: none of 133,327 connections stayed half-open over 280 kills of a gateway that was accepting them | None |
-| Too many sets of excluded groups | Reproduced; open | Expected failure |
+| Too many sets of excluded groups | Reproduced; [fixed later](floors-exhausted-by-many-volumes.md) | See below |
 | A request of 77 s | Fixed | See below |
 | Repair debt | Reproduced; bounded | Expects the excess |
 
@@ -24,7 +24,7 @@ A node stores [each set of groups](../unclean-detach.md#floors-beside-groups-wit
 floors are no longer merged, and reads of unwritten blocks get `FloorOutOfSpace` in groups that have a majority. The smallest real node holds at least 16 sets.
 `floors::reads_groups_with_majority_after_more_outages_than_excluded_sets_fit` shows it on a simulated node that holds one.
 
-No fix was tried. A reader could resolve each key instead, but that takes a row per unwritten block, which a full node lacks.
+No fix was tried then. A reader could resolve each key instead, but that takes a row per unwritten block, which a full node lacks.
 
 ## A request of 77 s on a full cluster
 

@@ -30,10 +30,28 @@ impl FloorDefaults {
             .map_or(AttachEpoch::ZERO, |default| default.floor)
     }
 
-    /// Returns whether the sets would take at most `max_bytes` with `excluded_ids` among them.
-    pub fn has_space(&self, excluded_ids: &RoaringBitmap, max_bytes: usize) -> bool {
-        let others = self.excluded_sets.values().filter(|&set| set != excluded_ids);
-        others.chain([excluded_ids]).map(RoaringBitmap::serialized_size).sum::<usize>() <= max_bytes
+    /// Returns [`Self::get_floor`] for many groups of one volume.
+    pub fn bind_volume(&self, volume_id: VolumeId) -> impl Fn(GroupId) -> AttachEpoch {
+        let defaults: Vec<_> = (self.volumes.get(&volume_id).into_iter().flatten())
+            .map(|default| (default.floor, &self.excluded_sets[&default.set_id]))
+            .collect();
+        move |group_id| {
+            let default = defaults.iter().find(|(_, set)| !set.contains(group_id.get()));
+            default.map_or(AttachEpoch::ZERO, |&(floor, _)| floor)
+        }
+    }
+
+    pub fn iter_volume_ids(&self) -> impl Iterator<Item = VolumeId> {
+        self.volumes.keys().copied()
+    }
+
+    pub fn count_set_bytes(&self) -> usize {
+        self.excluded_sets.values().map(RoaringBitmap::serialized_size).sum()
+    }
+
+    /// Excludes the group from all present defaults.
+    pub fn exclude_group(&mut self, group_id: GroupId) {
+        self.excluded_sets.values_mut().for_each(|set| _ = set.insert(group_id.get()));
     }
 
     /// Sets the floor of every group that is not in `excluded_ids`.
@@ -100,9 +118,16 @@ mod tests {
             }
 
             defaults.set_floor(VolumeId::new(volume_index), floor, excluded_ids);
+            if let group_index @ 0..4 = rng.random_range(0..40) {
+                expected.iter_mut().for_each(|it| it[group_index as usize] = AttachEpoch::ZERO);
+                defaults.exclude_group(GroupId::new(group_index));
+            }
 
             let actual = [0, 1, 2].map(VolumeId::new).map(|volume_id| {
-                [0, 1, 2, 3].map(|index| defaults.get_floor(volume_id, GroupId::new(index)))
+                let group_ids = [0, 1, 2, 3].map(GroupId::new);
+                let floors = group_ids.map(|group_id| defaults.get_floor(volume_id, group_id));
+                assert_eq!(floors, group_ids.map(defaults.bind_volume(volume_id)), "floor={floor}");
+                floors
             });
             assert_eq!(actual, expected, "floor={floor}");
             assert!(defaults.volumes.values().all(|floors| floors.len() <= 5), "floor={floor}");
@@ -112,19 +137,16 @@ mod tests {
     #[test]
     fn stores_set_once_and_frees_it_with_its_last_volume() {
         let (mut defaults, floor) = (FloorDefaults::default(), AttachEpoch::new(1));
-        let (first, second) = (RoaringBitmap::from([1, 2]), RoaringBitmap::from([3, 4]));
-        let max_bytes = first.serialized_size();
-        let volume_ids = [1, 2].map(VolumeId::new);
+        let (excluded_ids, volume_ids) = (RoaringBitmap::from([1, 2]), [1, 2].map(VolumeId::new));
         for volume_id in volume_ids {
-            assert!(defaults.has_space(&first, max_bytes));
-            defaults.set_floor(volume_id, floor, first.clone());
+            defaults.set_floor(volume_id, floor, excluded_ids.clone());
         }
 
         for volume_id in volume_ids {
-            assert!(!defaults.has_space(&second, max_bytes));
+            assert_eq!(defaults.count_set_bytes(), excluded_ids.serialized_size());
             defaults.remove_volume(volume_id);
         }
 
-        assert!(defaults.has_space(&second, max_bytes));
+        assert_eq!(defaults.count_set_bytes(), 0);
     }
 }

@@ -48,39 +48,54 @@ impl Floors {
             .collect()
     }
 
-    /// Returns the volumes that have floors of single groups, the one with the most first.
-    pub fn list_merge_candidates(&self) -> Vec<VolumeId> {
-        let mut volumes = Vec::from_iter(self.iter_volumes().filter(|&(_, count)| count > 0));
+    pub fn has_floor(&self, group_id: GroupId) -> bool {
+        self.groups.keys().any(|&volume_id| self.get_floor(volume_id, group_id) > AttachEpoch::ZERO)
+    }
+
+    /// Iterates over the volume's floor in each of `group_ids`.
+    pub fn iter_volume_floors(
+        &self,
+        volume_id: VolumeId,
+        group_ids: &BTreeSet<GroupId>,
+    ) -> impl Iterator<Item = (GroupId, AttachEpoch)> {
+        let (floors, get_default) =
+            (self.groups.get(&volume_id), self.defaults.bind_volume(volume_id));
+        group_ids.iter().map(move |&group_id| {
+            let floor = floors.and_then(|floors| floors.get(&group_id).copied());
+            (group_id, floor.unwrap_or_else(|| get_default(group_id)))
+        })
+    }
+
+    /// Returns the volume and group of each stored floor of `group_ids`.
+    pub fn list_stored_floors(&self, group_ids: &BTreeSet<GroupId>) -> Vec<(VolumeId, GroupId)> {
+        (self.groups.iter())
+            .flat_map(|(&volume_id, floors)| floors.keys().map(move |&id| (volume_id, id)))
+            .filter(|(_, group_id)| group_ids.contains(group_id))
+            .collect()
+    }
+
+    /// Returns the volume's stored floors of `group_ids`.
+    pub fn select_floors(&self, volume_id: VolumeId, group_ids: &RoaringBitmap) -> GroupFloors {
+        (self.groups.get(&volume_id).into_iter().flatten())
+            .filter(|(group_id, _)| group_ids.contains(group_id.get()))
+            .map(|(&group_id, &floor)| (group_id, floor))
+            .collect()
+    }
+
+    /// Returns the volumes that have stored floors of `group_ids`, the one with the most first.
+    pub fn list_merge_candidates(&self, group_ids: &RoaringBitmap) -> Vec<VolumeId> {
+        let volumes = self.groups.iter().map(|(&volume_id, floors)| {
+            (volume_id, floors.keys().filter(|group_id| group_ids.contains(group_id.get())).count())
+        });
+        let mut volumes = Vec::from_iter(volumes.filter(|&(_, floor_count)| floor_count > 0));
         volumes.sort_by_key(|&(_, floor_count)| Reverse(floor_count));
         volumes.into_iter().map(|(volume_id, _)| volume_id).collect()
     }
 
-    /// Returns the exceptions with which the default `floor` changes only the floors of `raised_ids`
-    /// among `group_ids`, or `None` if that would store no fewer floors. It excludes `excluded_ids`.
-    pub fn plan_merge(
-        &self,
-        volume_id: VolumeId,
-        floor: AttachEpoch,
-        group_ids: impl Iterator<Item = GroupId>,
-        raised_ids: &BTreeSet<GroupId>,
-        excluded_ids: &RoaringBitmap,
-    ) -> Option<GroupFloors> {
-        for &group_id in raised_ids {
-            assert!(!excluded_ids.contains(group_id.get()), "group_id={group_id} is excluded");
-            let previous = self.get_floor(volume_id, group_id);
-            assert!(previous <= floor, "group_id={group_id} previous={previous} floor={floor}");
-        }
-        let get_new_default = |group_id: GroupId| match excluded_ids.contains(group_id.get()) {
-            true => self.defaults.get_floor(volume_id, group_id),
-            false => floor,
-        };
-        let exceptions: GroupFloors = group_ids
-            .map(|group_id| (group_id, self.get_floor(volume_id, group_id)))
-            .filter(|(group_id, previous)| {
-                *previous != get_new_default(*group_id) && !raised_ids.contains(group_id)
-            })
-            .collect();
-        (exceptions.len() < self.groups.get(&volume_id)?.len()).then_some(exceptions)
+    /// Lowers the group's floor to 0 in all volumes, without an exception for each.
+    pub fn clear_group(&mut self, group_id: GroupId) {
+        self.groups.values_mut().for_each(|floors| _ = floors.remove(&group_id));
+        self.defaults.exclude_group(group_id);
     }
 
     pub fn set_floor(&mut self, volume_id: VolumeId, group_id: GroupId, floor: AttachEpoch) {
@@ -133,34 +148,32 @@ mod tests {
     const VOLUME_ID: VolumeId = VolumeId::new(1);
     const FLOOR: AttachEpoch = AttachEpoch::new(5);
 
-    /// Raises the floors of groups 0 and 1, and plans a merge among groups 0 to 4.
-    fn merge_floors(raised_indexes: &[u32], excluded_ids: RoaringBitmap) -> Option<[u32; 5]> {
-        let (mut floors, group_ids) = (Floors::default(), [0, 1, 2, 3, 4].map(GroupId::new));
-        group_ids[..2].iter().for_each(|&group_id| floors.set_floor(VOLUME_ID, group_id, FLOOR));
-        let raised_ids = raised_indexes.iter().copied().map(GroupId::new).collect();
-        let exceptions = floors.plan_merge(
-            VOLUME_ID,
-            FLOOR,
-            group_ids.into_iter(),
-            &raised_ids,
-            &excluded_ids,
-        )?;
-        floors.set_default(VOLUME_ID, FLOOR, Some(exceptions), excluded_ids);
-        Some(group_ids.map(|group_id| floors.get_floor(VOLUME_ID, group_id).get()))
+    fn list_floors(floors: &Floors) -> [u32; 5] {
+        [0, 1, 2, 3, 4].map(|index| floors.get_floor(VOLUME_ID, GroupId::new(index)).get())
     }
 
-    #[test]
-    fn merge_keeps_floor_of_group_that_was_not_raised() {
-        assert_eq!(merge_floors(&[2, 4], [].into()), Some([5, 5, 5, 0, 5]));
-    }
-
-    #[test]
-    fn refuses_merge_that_stores_no_fewer_floors() {
-        assert_eq!(merge_floors(&[2], [].into()), None);
+    /// Raises the floors of groups 0 and 1, and merges all groups but `excluded_ids` at a higher epoch.
+    fn merge_floors(excluded_ids: RoaringBitmap) -> Floors {
+        let mut floors = Floors::default();
+        (0..2).for_each(|index| floors.set_floor(VOLUME_ID, GroupId::new(index), FLOOR));
+        let exceptions = floors.select_floors(VOLUME_ID, &excluded_ids);
+        floors.set_default(VOLUME_ID, FLOOR.next(), Some(exceptions), excluded_ids);
+        floors
     }
 
     #[test]
     fn merge_stores_floor_of_excluded_group_only_if_it_had_one() {
-        assert_eq!(merge_floors(&[2], [1, 3, 4].into()), Some([5, 5, 5, 0, 0]));
+        let floors = merge_floors([1, 3, 4].into());
+
+        assert_eq!((list_floors(&floors), floors.count_floors()), ([6, 5, 6, 0, 0], 1));
+    }
+
+    #[test]
+    fn clears_stored_and_default_floor_without_storing_another() {
+        let mut floors = merge_floors([1, 3].into());
+
+        (1..3).for_each(|index| floors.clear_group(GroupId::new(index)));
+
+        assert_eq!((list_floors(&floors), floors.count_floors()), ([6, 0, 0, 0, 6], 0));
     }
 }

@@ -1,10 +1,11 @@
 //! Makes the copies of the groups that this node has left surplus (R11).
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use qblock_protocol::{GroupEntry, GroupId, Member};
 
-use crate::floor_votes::drop_floors;
+use crate::floor_transfer::drop_floors;
 use crate::replica::Replica;
 
 pub(crate) fn schedule_release(replica: &Replica, group_ids: impl IntoIterator<Item = GroupId>) {
@@ -43,6 +44,7 @@ pub(crate) async fn release_groups(replica: &Replica) {
     // A node without an incarnation may have lost entries. Its first heartbeat schedules all groups.
     let Some(member) = replica.identity.get_member() else { return };
     let state = replica.cluster.state();
+    let mut released_ids = BTreeSet::new();
     for group_id in group_ids {
         if state
             .get_group(group_id)
@@ -51,10 +53,11 @@ pub(crate) async fn release_groups(replica: &Replica) {
         {
             replica.set_group_surplus(group_id, true);
             replica.request_pool_report();
-            drop_floors(replica, group_id);
+            released_ids.insert(group_id);
             replica.entries.check_high_water();
         }
     }
+    drop_floors(replica, &released_ids);
 }
 
 pub(crate) async fn run_releases(replica: Rc<Replica>) {

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::changes::Changes;
+use crate::floor_votes::FloorVoter;
 use crate::heartbeat::HeartbeatSender;
 use crate::map_observer::MapObserver;
 use crate::missing_copies::MissingCopies;
@@ -28,7 +29,9 @@ use crate::route::bind_handler;
 use crate::rows::Rows;
 use crate::self_check::{SelfCheck, handle_probe, run_disk_probes};
 use crate::service::{Acceptor, Session};
-use crate::{floor_votes, membership, reclamation, release, repair, resolution, service};
+use crate::{
+    floor_listing, floor_transfer, membership, reclamation, release, repair, resolution, service,
+};
 
 /// A node frees its caches after this multiple of `maintenance_interval` without a read or write.
 const IDLE_INTERVAL_COUNT: u32 = 2;
@@ -49,6 +52,7 @@ pub(crate) struct Subsystems {
     changes: Rc<Changes>,
     planning: Rc<Planning>,
     self_check: Rc<SelfCheck>,
+    floor_voter: Rc<FloorVoter>,
 }
 
 impl Subsystems {
@@ -110,6 +114,7 @@ impl Subsystems {
             planning: planning.clone(),
         };
         Self {
+            floor_voter: FloorVoter::new(replica.clone()),
             replica,
             rows,
             pending_limits,
@@ -144,7 +149,9 @@ impl Subsystems {
                 limits.handle_renewal_request(request)
             }))
             .route(bind_handler(&self.skip_permits, SkipPermits::handle_request))
-            .route(bind_handler(&Rc::new(replica.clone()), floor_votes::handle_raise_floor))
+            .route(bind_handler(&self.floor_voter, FloorVoter::handle_raise_floor))
+            .route(bind_handler(replica, floor_listing::handle_list_volume_entries))
+            .route(bind_handler(replica, floor_transfer::handle_list_floors))
             .route(bind_handler(replica, reclamation::handle_find_discarded_blocks))
             .route(bind_handler(
                 &self.heartbeats.reporter,
@@ -170,7 +177,7 @@ impl Subsystems {
         let replica = &self.replica;
         tasks.spawn_local(self.acceptor.clone().run());
         tasks.spawn_local(self.acceptor.clone().run_vote_queue());
-        tasks.spawn_local(floor_votes::run_floor_merging(replica.clone()));
+        tasks.spawn_local(self.floor_voter.merger.clone().run());
         self.rows.spawn_tasks(tasks);
         tasks.spawn_local(reclamation::run_demotion(replica.clone()));
         tasks.spawn_local(reclamation::run_garbage_collection(replica.clone()));

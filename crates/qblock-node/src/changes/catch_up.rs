@@ -27,10 +27,12 @@ use super::earlier_copies::drop_entry;
 use super::join::{CONCURRENT_BLOCK_COUNT, Join, JoinError, check_epoch};
 use super::key_copy::{CopyAction, KeyCopy, SourceStates};
 use crate::entries::MUTATIONS_PER_COMMIT;
-use crate::floor_votes::{has_floor_space, replace_floors};
+use crate::floor_transfer::{
+    RequiredFloors, SourceFloors, fetch_source_floors, has_floor_space, replace_floors,
+};
 use crate::member_health::{MemberHealth, get_member_health};
 use crate::pacer::TransferKind;
-use crate::repair::{EntryPager, find_different_buckets, find_settled_groups};
+use crate::repair::{EntryPager, find_different_buckets};
 use crate::replica::Replica;
 
 /// Approximate number of keys that are listed and held in memory at once.
@@ -40,14 +42,13 @@ const KEYS_PER_CHUNK: usize = 4096;
 const CONCURRENT_SURVEY_COUNT: usize = 16;
 const CONCURRENT_GROUP_COUNT: usize = 4;
 
-type Floors = BTreeMap<VolumeId, AttachEpoch>;
-
-/// What a pass learns about a group before it lists the entries.
-struct Survey {
+/// What a pass learns about a batch of groups before it lists the entries.
+#[derive(Default)]
+struct Survey<'a> {
     /// Of each remaining member.
-    floors: [Floors; 2],
-    /// The buckets in which a remaining member's entries may differ from this node's.
-    bucket_mask: u64,
+    floors: [SourceFloors; 2],
+    /// Each group with the buckets in which a remaining member's entries may differ from this node's.
+    bucket_masks: Vec<(CatchUp<'a>, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -86,9 +87,12 @@ impl<'a> CatchUp<'a> {
         let mut passes = Vec::new();
         for batch in catch_ups.chunk_by(|first, second| first.sources == second.sources) {
             let Self { join, is_last_pass, .. } = batch[0];
-            let surveys = join.record_result(Self::survey_groups(batch).await).unwrap_or_default();
-            let copies = stream::iter(surveys).map(async |(catch_up, survey): (Self, _)| {
-                Some((catch_up, join.record_result(catch_up.copy_differences(survey).await)?))
+            let Survey { floors, bucket_masks } =
+                join.record_result(Self::survey_groups(batch).await).unwrap_or_default();
+            let required_floors = RequiredFloors::new(&floors);
+            let copies = stream::iter(bucket_masks).map(async |(catch_up, mask): (Self, _)| {
+                let result = catch_up.copy_differences(mask, &floors, &required_floors).await;
+                Some((catch_up, join.record_result(result)?))
             });
             let concurrent_count = if is_last_pass { batch.len() } else { CONCURRENT_GROUP_COUNT };
             let copies = copies.buffer_unordered(concurrent_count).flat_map(stream::iter);
@@ -98,20 +102,16 @@ impl<'a> CatchUp<'a> {
     }
 
     /// Takes groups with equal sources, and leaves out those that a source refuses. A group without
-    /// floors and unsettled entries needs no request of its own.
-    async fn survey_groups(batch: &[Self]) -> Result<Vec<(Self, Survey)>, JoinError> {
+    /// unsettled entries needs no request of its own.
+    async fn survey_groups(batch: &[Self]) -> Result<Survey<'a>, JoinError> {
         let Self { replica, join, sources, .. } = batch[0];
         let [first_id, second_id] = sources.map(|source| source.node_id);
         let headers = Vec::from_iter(batch.iter().map(|catch_up| catch_up.header));
-        let (first_settled, second_settled) = try_join(
-            find_settled_groups(replica, first_id, &headers),
-            find_settled_groups(replica, second_id, &headers),
-        )
-        .await?;
+        let mut floors = fetch_source_floors(replica, [first_id, second_id], &headers).await?;
         let listings = stream::iter(batch).map(async |catch_up| {
             let result = try_join(
-                catch_up.list_unsettled_entries(first_id, &first_settled),
-                catch_up.list_unsettled_entries(second_id, &second_settled),
+                catch_up.list_unsettled_entries(first_id, &floors[0].settled_group_ids),
+                catch_up.list_unsettled_entries(second_id, &floors[1].settled_group_ids),
             );
             join.record_result(result.await)
         });
@@ -121,7 +121,7 @@ impl<'a> CatchUp<'a> {
             find_different_buckets(replica, second_id, &headers),
         )
         .await?;
-        let surveys = listings.into_iter().enumerate().filter_map(|(index, listing)| {
+        let bucket_masks = listings.into_iter().enumerate().filter_map(|(index, listing)| {
             let ((first_floors, first_mask), (second_floors, second_mask)) = listing?;
             let mut bucket_mask = first_mask | second_mask;
             for (node_id, differences) in [(first_id, &first), (second_id, &second)] {
@@ -129,20 +129,26 @@ impl<'a> CatchUp<'a> {
                 bucket_mask |=
                     join.record_result(mask.ok_or(JoinError::MemberUnavailable(node_id)))?;
             }
-            Some((batch[index], Survey { floors: [first_floors, second_floors], bucket_mask }))
+            floors[0].add_group_floors(headers[index].group_id, first_floors);
+            floors[1].add_group_floors(headers[index].group_id, second_floors);
+            Some((batch[index], bucket_mask))
         });
-        Ok(surveys.collect())
+        Ok(Survey { bucket_masks: bucket_masks.collect(), floors })
     }
 
     /// Returns the number of blocks copied.
-    async fn copy_differences(&self, survey: Survey) -> Result<usize, JoinError> {
-        let Survey { floors, bucket_mask } = survey;
+    async fn copy_differences(
+        &self,
+        bucket_mask: u64,
+        floors: &[SourceFloors; 2],
+        required_floors: &RequiredFloors<'_>,
+    ) -> Result<usize, JoinError> {
         let bucket_mask = bucket_mask | self.find_unsettled_local_buckets().await;
 
         let (mut copied_count, space_error) = (0, OnceCell::new());
         for chunk_mask in self.split_buckets(bucket_mask) {
             copied_count += stream::iter(self.list_states(chunk_mask).await?)
-                .map(|(key, states)| self.copy_key(key, states, &floors, &space_error))
+                .map(|(key, states)| self.copy_key(key, states, floors, &space_error))
                 .buffer_unordered(CONCURRENT_BLOCK_COUNT)
                 .try_fold(0, async |count, is_copied| Ok(count + usize::from(is_copied)))
                 .await?;
@@ -150,11 +156,7 @@ impl<'a> CatchUp<'a> {
         space_error.into_inner().map_or(Ok(()), Err)?;
         check_epoch(self.replica, self.header)?;
         if self.is_last_pass {
-            let [mut highest_floors, other_floors] = floors;
-            for (volume_id, floor) in other_floors {
-                let highest = highest_floors.entry(volume_id).or_default();
-                *highest = floor.max(*highest);
-            }
+            let highest_floors = required_floors.list_floors(self.header.group_id);
             if !highest_floors.is_empty() && !has_floor_space(self.replica) {
                 return Err(JoinError::FloorOutOfSpace);
             }
@@ -172,8 +174,8 @@ impl<'a> CatchUp<'a> {
         &self,
         source_id: NodeId,
         settled_ids: &BTreeSet<GroupId>,
-    ) -> Result<(Floors, u64), JoinError> {
-        let (mut floors, mut bucket_mask) = (Floors::new(), 0);
+    ) -> Result<(Vec<(VolumeId, AttachEpoch)>, u64), JoinError> {
+        let (mut floors, mut bucket_mask) = (Vec::new(), 0);
         if settled_ids.contains(&self.header.group_id) {
             return Ok((floors, bucket_mask));
         }
@@ -264,10 +266,11 @@ impl<'a> CatchUp<'a> {
         &self,
         key: BlockKey,
         states: SourceStates,
-        floors: &[Floors; 2],
+        floors: &[SourceFloors; 2],
         space_error: &OnceCell<WriteError>,
     ) -> Result<bool, JoinError> {
-        let get_floor = |floors: &Floors| floors.get(&key.volume_id).copied().unwrap_or_default();
+        let get_floor =
+            |floors: &SourceFloors| floors.get_floor(key.volume_id, self.header.group_id);
         let mut copy = KeyCopy::new(states, floors.each_ref().map(get_floor));
         loop {
             let has_payload = |version| self.replica.store.has_payload(key, version);

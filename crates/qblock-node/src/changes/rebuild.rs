@@ -27,7 +27,7 @@ use super::decision::get_undecided_group;
 use super::earlier_copies::{drop_entry, verify_local_copies};
 use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
 use crate::entries::MUTATIONS_PER_COMMIT;
-use crate::floor_votes::replace_floors;
+use crate::floor_transfer::replace_floors;
 use crate::replica::Replica;
 use crate::service::{handle_list_copies, handle_verify_copy};
 

@@ -49,6 +49,8 @@ pub(crate) enum Change {
         release: ReleaseExpiredSlots,
         space: ExpiredSpace,
     },
+    /// See [`Floors::clear_group`]. It must be logged, so only cluster version 5 may append it.
+    ClearedFloors(GroupId),
 }
 
 impl Change {
@@ -104,6 +106,7 @@ impl Contents {
             Change::MergedFloor { volume_id, floor, exceptions, excluded_ids } => {
                 self.floors.set_default(volume_id, floor, Some(exceptions), excluded_ids);
             }
+            Change::ClearedFloors(group_id) => self.floors.clear_group(group_id),
             Change::SweptLayers { volume_id, merged_layer_count } => {
                 self.swept_layer_counts.insert(volume_id, merged_layer_count);
             }

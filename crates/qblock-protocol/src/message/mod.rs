@@ -5,6 +5,7 @@ pub mod block;
 pub mod change;
 pub mod control;
 pub mod demand;
+pub mod floor;
 pub mod inspect;
 pub mod lag;
 pub mod link;

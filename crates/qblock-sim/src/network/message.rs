@@ -4,7 +4,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use qblock_protocol::message::{
-    block, change, control, pending_limit, position, repair, rows, session,
+    block, change, control, floor, pending_limit, position, repair, rows, session,
 };
 use qblock_protocol::{ChangeOutcome, Method};
 use qblock_rpc::{Frame, FrameKind};
@@ -98,6 +98,7 @@ impl fmt::Display for Message {
                 DeclineRelease, FenceSilentHolder;
             position: StorePositions, StoreOnWitnesses, ReportPosition, ForwardPositions;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
+            floor: ListVolumeEntries, ListFloors;
             pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
             rows: GrantRows, RequestRows, CountFreeRows;
             change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,

@@ -8,7 +8,7 @@ use qblock_protocol::message::control::{
     BeginChanges, RecordOutcomes, ReportResolved, VolumeCommand,
 };
 use qblock_protocol::message::repair::{FindSettledGroups, ListEntries};
-use qblock_protocol::{AttachEpoch, PayloadStatus};
+use qblock_protocol::{AttachEpoch, ClusterVersion, PayloadStatus};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
@@ -239,7 +239,16 @@ fn joining_node_takes_pending_record_and_promise_from_different_members() {
 
 #[test]
 fn joining_node_takes_fence_and_absence_floor() {
-    Cluster::run(ClusterOptions::default(), async |cluster| {
+    join_group_with_floor(ClusterVersion::V4, true);
+}
+
+#[test]
+fn joining_node_takes_only_fence_if_both_members_report_it() {
+    join_group_with_floor(ClusterVersion::V5, false);
+}
+
+fn join_group_with_floor(cluster_version: ClusterVersion, expects_floor: bool) {
+    Cluster::run(ClusterOptions { cluster_version, ..Default::default() }, async |cluster| {
         let roles = create_volume_and_assign_roles(&cluster).await;
         write_block(&cluster, 0).await;
         cluster.network().add_rule(RuleAction::Drop, Message::is_request::<ReportResolved>);
@@ -256,7 +265,8 @@ fn joining_node_takes_fence_and_absence_floor() {
         drain_node(&cluster, &roles.leaving).await;
         wait_until_member(&cluster, &roles.joining).await;
 
-        assert_eq!(get_floor(&roles.joining), volume.attach_epoch);
+        let expected = if expects_floor { volume.attach_epoch } else { AttachEpoch::ZERO };
+        assert_eq!(get_floor(&roles.joining), expected);
         let joined = cluster.get_node(&roles.joining).unwrap();
         let fence = joined.cluster().state().get_volume(volume.volume_id).unwrap().attach_epoch;
         assert_eq!(fence, volume.attach_epoch);

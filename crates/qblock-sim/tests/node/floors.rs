@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -5,9 +6,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use qblock_protocol::message::block::RaiseFloor;
+use qblock_protocol::message::control::ReportResolved;
+use qblock_protocol::message::floor::ListVolumeEntries;
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
-use qblock_protocol::{AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, LayerId};
-use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_protocol::{
+    AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, ClusterVersion, GroupId, LayerId,
+};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
 use crate::{
@@ -24,16 +29,55 @@ async fn read_unwritten_blocks(cluster: &Cluster, volume_name: &str) {
     }
 }
 
-#[test]
-fn reads_more_unclean_volumes_and_groups_than_journal_has_floors() {
-    Cluster::run(create_options(100, 64), async |cluster| {
-        cluster.kill_process("node-2");
-        let mut values = Vec::new();
-        for name in (0..24).map(|index| format!("volume-{index}")) {
-            cluster.create_volume(&name, false).await.unwrap();
-            values.push((name.clone(), cluster.write(WRITER, &name, 0..1).await.unwrap()));
-            cluster.end_attachment(&name).await;
+/// Writes the first page of 24 volumes, and detaches them uncleanly. Returns their names and values.
+async fn create_unclean_volumes(cluster: &Cluster) -> Vec<(String, u64)> {
+    let mut values = Vec::new();
+    for name in (0..24).map(|index| format!("volume-{index}")) {
+        cluster.create_volume(&name, false).await.unwrap();
+        values.push((name.clone(), cluster.write(WRITER, &name, 0..1).await.unwrap()));
+        cluster.end_attachment(&name).await;
+    }
+    values
+}
+
+/// Returns the number of listings from now on.
+fn count_listings(cluster: &Cluster) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let observed_count = count.clone();
+    cluster.network().add_observer(move |message| {
+        if message.is_request::<ListEntries>() || message.is_request::<ListVolumeEntries>() {
+            observed_count.update(|count| count + 1);
         }
+    });
+    count
+}
+
+/// Returns the groups of exactly these members, which must be in ascending order.
+fn list_groups_of(cluster: &Cluster, names: [&str; 3]) -> Vec<GroupId> {
+    let group_ids = (0..cluster.borrow_state().group_count()).map(GroupId::new);
+    let group_ids =
+        Vec::from_iter(group_ids.filter(|&group_id| {
+            BTreeSet::from(cluster.list_member_names(group_id)).iter().eq(names)
+        }));
+    assert!(!group_ids.is_empty(), "names={names:?}");
+    group_ids
+}
+
+/// Returns whether `node-0` has a floor of the volume in each of `group_ids`, without duplicates.
+fn list_floor_states(
+    cluster: &Cluster,
+    volume_name: &str,
+    group_ids: &[GroupId],
+) -> BTreeSet<bool> {
+    let volume_id = cluster.borrow_state().find_volume(volume_name).unwrap().volume_id;
+    let node = cluster.get_node("node-0").unwrap();
+    group_ids.iter().map(|&id| node.get_floor(volume_id, id) > AttachEpoch::ZERO).collect()
+}
+
+fn read_more_groups_than_journal_has_floors(options: ClusterOptions) {
+    Cluster::run(options, async |cluster| {
+        cluster.kill_process("node-2");
+        let values = create_unclean_volumes(&cluster).await;
 
         // The limit is 1,024 floors.
         for (name, value) in values {
@@ -41,14 +85,138 @@ fn reads_more_unclean_volumes_and_groups_than_journal_has_floors() {
             assert_eq!(cluster.read(READER, &name, 0..1).await.unwrap(), [value]);
         }
 
+        assert!(sum_counter(&cluster, |counters| counters.merged_floor_count) > 0);
         cluster.start_process("node-2");
         cluster.wait_until_healed().await;
     });
 }
 
 #[test]
-fn leaves_unlisted_group_out_of_merged_floor_across_power_loss() {
+fn reads_more_unclean_volumes_and_groups_than_journal_has_floors() {
+    for cluster_version in [ClusterVersion::V4, ClusterVersion::V5] {
+        let options = ClusterOptions { cluster_version, ..create_options(100, 64) };
+        read_more_groups_than_journal_has_floors(options);
+    }
+}
+
+#[test]
+fn merges_volume_of_read_that_finds_no_space_for_its_floor() {
+    for cluster_version in [ClusterVersion::V4, ClusterVersion::V5] {
+        read_more_groups_than_journal_has_floors(ClusterOptions {
+            cluster_version,
+            configure_node: |config, _| config.floor_merge_fraction = 2.0,
+            ..create_options(100, 64)
+        });
+    }
+}
+
+#[test]
+fn merges_floors_with_fewer_listings_than_groups() {
+    Cluster::run(create_options(100, 4096), async |cluster| {
+        cluster.kill_process("node-2");
+        let values = create_unclean_volumes(&cluster).await;
+        let listing_count = count_listings(&cluster);
+
+        join_all(values.iter().map(|(name, _)| read_unwritten_blocks(&cluster, name))).await;
+
+        assert_eq!(sum_counter(&cluster, |counters| counters.merged_floor_count), 2 * 24);
+        assert!(listing_count.get() < 2048, "listing_count={listing_count:?}");
+    });
+}
+
+#[test]
+fn replaces_member_without_storing_or_listing_floors_of_each_group() {
+    let options = ClusterOptions { node_slot_counts: vec![100; 4], ..create_options(100, 1024) };
+    Cluster::run(options, async |cluster| {
+        // The unclean marks outlast the replacement.
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<ReportResolved>);
+        let joined_ids = list_groups_of(&cluster, ["node-1", "node-2", "node-3"]);
+        cluster.kill_process("node-3");
+        let values = create_unclean_volumes(&cluster).await;
+        join_all(values.iter().map(|(name, _)| read_unwritten_blocks(&cluster, name))).await;
+        assert_eq!(list_floor_states(&cluster, "volume-0", &joined_ids), [true].into());
+        let listing_count = count_listings(&cluster);
+
+        cluster.remove_node("node-3").await.unwrap();
+
+        let is_replaced =
+            |index| !cluster.list_member_names(GroupId::new(index)).contains(&"node-3".into());
+        wait_until_equal(|| (0..1024).all(is_replaced), true).await;
+        assert!(listing_count.get() < 256, "listing_count={listing_count:?}");
+        assert_eq!(list_floor_states(&cluster, "volume-0", &joined_ids), [false].into());
+        cluster.kill_process("node-2");
+        for (name, value) in values {
+            read_unwritten_blocks(&cluster, &name).await;
+            assert_eq!(cluster.read(READER, &name, 0..1).await.unwrap(), [value]);
+        }
+    });
+}
+
+/// Keeps `node-1` from listing the groups that it shares with `node-0` and the stopped `node-3`.
+fn assert_merge_omits_groups(prevent_listing: impl AsyncFn(&Rc<Cluster>)) {
     let options = ClusterOptions {
+        node_slot_counts: vec![100; 4],
+        configure_node: |config, _| config.floor_merge_fraction = 0.0,
+        ..create_options(100, 64)
+    };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        let value = cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
+        cluster.kill_process("node-3");
+        cluster.end_attachment(VOLUME).await;
+        assert_eq!(cluster.read(READER, VOLUME, 0..1).await.unwrap(), [value]);
+        let volume_id = cluster.borrow_state().find_volume(VOLUME).unwrap().volume_id;
+        let listed_ids = list_groups_of(&cluster, ["node-0", "node-2", "node-3"]);
+        let mut indexes = (1..).map(|index| index * BLOCKS_PER_STRIPE as u32);
+        let index = indexes.find(|&index| {
+            let block_index = BlockIndex::new(index);
+            let key = BlockKey { volume_id, block_index, layer_id: LayerId::ZERO };
+            listed_ids.contains(&cluster.compute_group_id(key))
+        });
+        let index = u64::from(index.unwrap());
+        prevent_listing(&cluster).await;
+
+        cluster.read(READER, VOLUME, convert_to_pages(index..index + 1)).await.unwrap();
+
+        wait_until_equal(|| list_floor_states(&cluster, VOLUME, &listed_ids), [true].into()).await;
+        let omitted_ids = list_groups_of(&cluster, ["node-0", "node-1", "node-3"]);
+        assert_eq!(list_floor_states(&cluster, VOLUME, &omitted_ids), [false].into());
+    });
+}
+
+#[test]
+fn leaves_groups_of_failed_listing_out_of_merged_floor() {
+    assert_merge_omits_groups(async |cluster| {
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<ListVolumeEntries>() && message.is_to("node-1")
+        });
+    });
+}
+
+#[test]
+fn leaves_groups_in_which_partner_abstains_out_of_merged_floor() {
+    assert_merge_omits_groups(async |cluster| {
+        cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+        cluster.reboot_machine("node-1");
+        cluster.start_process("node-1");
+        sleep(Duration::from_secs(20)).await;
+    });
+}
+
+#[test]
+fn leaves_unlisted_group_out_of_merged_floor_across_power_loss() {
+    merge_floors_beside_missed_write(ClusterVersion::V4, false);
+}
+
+#[test]
+fn leaves_missed_write_out_of_merged_floor_across_power_loss() {
+    merge_floors_beside_missed_write(ClusterVersion::V5, true);
+}
+
+/// Only the listing of a whole volume can supply the write that `node-0` has missed.
+fn merge_floors_beside_missed_write(cluster_version: ClusterVersion, expects_floor: bool) {
+    let options = ClusterOptions {
+        cluster_version,
         configure_node: |config, _| config.floor_merge_fraction = 0.0,
         ..create_options(100, 8)
     };
@@ -84,7 +252,9 @@ fn leaves_unlisted_group_out_of_merged_floor_across_power_loss() {
         cluster.confirm_node("node-0").await;
 
         let get_floor = || Some(cluster.get_node("node-0")?.get_floor(volume_id, group_id));
-        wait_until_equal(get_floor, Some(AttachEpoch::ZERO)).await;
+        wait_until_equal(|| Some(get_floor()? > AttachEpoch::ZERO), Some(expects_floor)).await;
+        let has_entry = cluster.get_node("node-0").unwrap().store().get_state(key).is_some();
+        assert_eq!(has_entry, expects_floor);
         cluster.network().remove_faults();
         assert_eq!(cluster.read(READER, VOLUME, 0..1).await.unwrap(), [value]);
     });
@@ -173,10 +343,8 @@ async fn read_groups_of_pair(cluster: &Rc<Cluster>, volume_name: &str, partner_n
     }
 }
 
-/// An open bug: see `journal/bugs/stalls-and-resource-limits.md`. These nodes have space for one set of
-/// excluded groups.
+/// These nodes have space for one set of excluded groups.
 #[test]
-#[should_panic(expected = "FloorOutOfSpace")]
 fn reads_groups_with_majority_after_more_outages_than_excluded_sets_fit() {
     let options = ClusterOptions { node_slot_counts: vec![100; 4], ..create_options(100, 4096) };
     Cluster::run(options, async |cluster| {
@@ -189,6 +357,11 @@ fn reads_groups_with_majority_after_more_outages_than_excluded_sets_fit() {
         for (index, name) in names.iter().enumerate() {
             read_groups_of_pair(&cluster, name, if index < 3 { "node-1" } else { "node-2" }).await;
         }
+
+        // The second set has made the node merge the first volume again, which frees sets in general.
+        let group_ids = list_groups_of(&cluster, ["node-0", "node-2", "node-3"]);
+        wait_until_equal(|| list_floor_states(&cluster, &names[0], &group_ids), [true].into())
+            .await;
     });
 }
 

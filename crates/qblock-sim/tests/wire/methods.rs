@@ -2,8 +2,8 @@
 
 use qblock_encoding::schema::Schema;
 use qblock_protocol::message::{
-    authority, block, change, control, inspect, lag, link, pending_limit, position, relay, repair,
-    rows, session, traffic, upgrade,
+    authority, block, change, control, floor, inspect, lag, link, pending_limit, position, relay,
+    repair, rows, session, traffic, upgrade,
 };
 use qblock_protocol::{Method, Role};
 use serde::Serialize;
@@ -72,6 +72,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         PrepareRebuild, RestoreState, RemoveController, BeginRebuild, DeferSeal;
     upgrade: GetUpgradeStatus, FinalizeUpgrade;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
+    floor: ListVolumeEntries, ListFloors;
     rows: GrantRows, RequestRows, CountFreeRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode,
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;

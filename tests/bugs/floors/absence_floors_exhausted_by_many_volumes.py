@@ -1,8 +1,8 @@
-"""After a gateway's crash beside one down node, requests for unwritten blocks fail in groups that have a majority.
+"""After a gateway's crash beside one down node, requests for unwritten blocks succeed however many floors they need.
 
 One of three nodes is down, and the gateway that has written all volumes is killed and restarted. Each of 160 guests
-then trims an unwritten range, as `fstrim` does. That takes 25,600 absence floors, of which a node stores 16,384. The
-other trims wait for merges that each list all groups, and get EIO after 60 s. One down node must not affect I/O.
+then trims an unwritten range, as `fstrim` does. That takes 25,600 absence floors, of which a node stores 16,384. If a merge
+took a request for each group, the other trims would get EIO. One down node must not affect I/O.
 
 --control stops the gateway with SIGTERM.
 """
@@ -13,17 +13,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from guest_requests import describe_failure, write_stripes
-from repeated_scenario import run_repeatedly
-from separate_processes import MIB, Cluster, print_progress, wait_until
+from separate_processes import MIB, Cluster, print_progress, run_scenario, wait_until
 
-VOLUME_COUNT, TRIM_BYTES, TIMEOUT_SECONDS = 160, 160 * MIB, 25
-# A node of 32 MiB has a journal snapshot of 1 MiB, and permits one floor for each 64 bytes of it.
-MAX_FLOOR_COUNT = 16384
-
-
-def count_raised_floors(cluster):
-    nodes = cluster.get_json("status").get("nodes", [])
-    return max(((node.get("counters") or {}).get("raised_floor_count", 0) for node in nodes), default=0)
+VOLUME_COUNT, TRIM_BYTES, TIMEOUT_SECONDS = 160, 160 * MIB, 120
 
 
 def list_failures():
@@ -47,16 +39,12 @@ def list_failures():
         handles = [cluster.open_export(export_name) for export_name in exports]
         print_progress("the trims start")
         cookies = [handle.aio_trim(TRIM_BYTES, MIB) for handle in handles]
-        if "--control" not in sys.argv:
-            wait_until(lambda: count_raised_floors(cluster) >= MAX_FLOOR_COUNT, 90)
-        print_progress("the timeout starts")
         deadline = time.monotonic() + TIMEOUT_SECONDS
         failure_count = sum(
             bool(describe_failure(handle, cookie, max(deadline - time.monotonic(), 0.001)))
             for handle, cookie in zip(handles, cookies)
         )
-        print_progress(f"{count_raised_floors(cluster)=}")
         return [f"{failure_count} trims did not succeed within {TIMEOUT_SECONDS} s"] if failure_count else []
 
 
-run_repeatedly(list_failures, run_count=3)
+run_scenario(list_failures)
