@@ -1,6 +1,6 @@
 //! Blocking, sparse writing of an image to a file, block device or pipe.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, IsTerminal, Read, Seek, SeekFrom, Write};
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rustix::fs::{Advice, OFlags, fadvise};
 use tempfile::TempPath;
 use tokio::sync::mpsc;
@@ -31,25 +31,38 @@ pub struct PendingFile {
     final_path: PathBuf,
     directory: File,
     is_forced: bool,
+    /// Whether `final_path` existed at the start. Unless `is_forced`, it was then empty.
+    has_previous_file: bool,
 }
 
 impl PendingFile {
     pub fn commit(self) -> Result<()> {
+        let Self { temporary_path, final_path, .. } = self;
         if self.is_forced {
-            self.temporary_path.persist(self.final_path)?;
-        } else {
-            if fs::metadata(&self.final_path).is_ok_and(|it| it.is_file() && it.len() == 0) {
-                fs::remove_file(&self.final_path)?;
-            }
-            if let Err(failure) = self.temporary_path.persist_noclobber(&self.final_path) {
-                // Some filesystems have neither hard links nor `RENAME_NOREPLACE`.
-                ensure!(failure.error.kind() != io::ErrorKind::AlreadyExists, EXISTS_MESSAGE);
-                ensure!(!self.final_path.try_exists()?, EXISTS_MESSAGE);
-                failure.path.persist(self.final_path)?;
-            }
+            temporary_path.persist(final_path)?;
+        } else if self.has_previous_file && final_path.try_exists()? {
+            replace_empty_file(&File::open(&final_path)?, temporary_path, &final_path)?;
+        } else if let Err(failure) = temporary_path.persist_noclobber(&final_path) {
+            // Some filesystems have neither hard links nor `RENAME_NOREPLACE`. `O_EXCL` reserves the name.
+            let file = File::create_new(&final_path).map_err(|error| match error.kind() {
+                io::ErrorKind::AlreadyExists => anyhow!(EXISTS_MESSAGE),
+                _ => error.into(),
+            })?;
+            replace_empty_file(&file, failure.path, &final_path)?;
         }
         Ok(self.directory.sync_all()?)
     }
+}
+
+/// `file` was opened at `final_path`. Its lock excludes another export between the check and the rename,
+/// if the filesystem has locks.
+fn replace_empty_file(file: &File, temporary_path: TempPath, final_path: &Path) -> Result<()> {
+    ensure!(
+        !matches!(file.try_lock(), Err(TryLockError::WouldBlock)),
+        "another process has locked it; pass --force to overwrite it"
+    );
+    ensure!(fs::metadata(final_path)?.len() == 0, EXISTS_MESSAGE);
+    Ok(temporary_path.persist(final_path)?)
 }
 
 impl ImageWriter {
@@ -63,7 +76,8 @@ impl ImageWriter {
             ensure!(!io::stdout().is_terminal(), "standard output is a terminal; redirect it");
             return Ok((Self::Sequential(io::stdout().as_fd().try_clone_to_owned()?.into()), None));
         }
-        let final_path = if path.try_exists()? {
+        let has_previous_file = path.try_exists()?;
+        let final_path = if has_previous_file {
             let metadata = fs::metadata(path)?;
             let is_block_device = metadata.file_type().is_block_device();
             let has_content = is_block_device || (metadata.is_file() && metadata.len() > 0);
@@ -85,7 +99,13 @@ impl ImageWriter {
         let (file, temporary_path) = builder.tempfile_in(directory_path)?.into_parts();
         Ok((
             Self::Sparse(file),
-            Some(PendingFile { temporary_path, final_path, directory, is_forced }),
+            Some(PendingFile {
+                temporary_path,
+                final_path,
+                directory,
+                is_forced,
+                has_previous_file,
+            }),
         ))
     }
 
@@ -145,7 +165,8 @@ mod tests {
     use super::ImageWriter;
 
     #[test]
-    fn replaces_nonempty_file_that_appeared_during_export_only_if_forced() {
+    fn replaces_file_that_appeared_during_export_only_if_forced() {
+        // The writer of an empty file can have it open.
         for (content, is_forced, expected) in
             [("other", false, "other"), ("other", true, ""), ("", false, "")]
         {
@@ -157,8 +178,27 @@ mod tests {
             let result = pending_file.unwrap().commit();
 
             assert_eq!(fs::read_to_string(&path).unwrap(), expected);
-            assert_eq!(result.is_ok(), expected.is_empty(), "result={result:?}");
+            assert_eq!(result.is_ok(), is_forced, "result={result:?}");
             assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+        }
+    }
+
+    #[test]
+    fn replaces_previous_file_only_while_it_is_empty_and_unlocked() {
+        for (content, is_locked) in [("", false), ("", true), ("other", false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("disk.raw");
+            let previous_file = fs::File::create(&path).unwrap();
+            let (_writer, pending_file) = ImageWriter::open(&path, 0, false).unwrap();
+            fs::write(&path, content).unwrap();
+            if is_locked {
+                previous_file.lock().unwrap();
+            }
+
+            let result = pending_file.unwrap().commit();
+
+            assert_eq!(result.is_ok(), content.is_empty() && !is_locked, "result={result:?}");
+            assert_eq!(fs::read_to_string(&path).unwrap(), content);
         }
     }
 }
