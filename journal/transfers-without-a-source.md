@@ -18,8 +18,20 @@ because a pending transfer does not tell which guest follows it.
 
 An independent model-run test then migrated three stale guests that had no connection. Their sources were an operator's transfer and a withdrawn destination, which are now recorded too, and a
 connection that `resize --reconnect` had closed, which now is no evidence (`tests/bugs/migration/hook_admits_disconnected_stale_guest.py`).
-Two cases remain, both for a source that continues beside its completed migration: a proxy or a reload closes its connection, or it had none at an operator's transfer.
-Accepting only the hook's `release` call as evidence would close the first, but every lost call and every migration without libvirt would then need an unlock.
+
+## When has the source's guest ended?
+
+The absence of a connection was still taken as evidence in three ways: at an operator's transfer, at a withdrawal, and after a proxy or the reload of a TLS connection had closed it.
+All three migrated a stale guest on real processes, by ID and by bare name ([bug](bugs/hook-migrates-disconnected-source.md)).
+
+| Evidence | Result |
+| --- | --- |
+| Only the hook's `release` call or an unlock | Needs no message. Every migration without libvirt would need an unlock or `--from` |
+| Also a connection that ends without losing its client, as in W2 | Chosen. A claim already ends in exactly that case. For an ID the gateway keeps a set, and reports it with its connections |
+| Also a gateway process that has run since it got the ID, and has lost no client | It would spare the unlock after the move of a stopped guest. It needs the start of each process as a revision, and the replies of all its threads. Not built |
+
+One guest uses an ID, so the orderly end of its newest connection also ends the loss of an older one. A bare name can be a tool's, so its loss stays.
+A destination whose requested transfer the hook has not confirmed has had no process, and is not recorded.
 
 ## Does a guest follow the transfer?
 

@@ -9,13 +9,15 @@ On a filesystem with neither hard links nor `RENAME_NOREPLACE`, an export to a n
 ## Cause and fix
 
 The fix of [the overwritten file](export-overwrites-new-file.md) introduced it: its rename needs one of the two. If that
-rename fails and the path is still absent, a plain rename follows. On such a filesystem, a file that appears between these two
-calls is replaced.
+rename fails, the export creates the file with `O_EXCL` and renames the image over it.
+
+The first fix only checked that the path was absent, and replaced a file that appeared directly afterwards. On any filesystem it also replaced a file that had appeared
+during the export and was still empty, and two exports could both replace one empty file. Now only an empty file from before the start is replaced, under a lock on it.
 
 ## Cost
 
-The race on such filesystems that the fix describes.
+On such a filesystem, a crash between the two calls leaves an empty file, which the next export replaces. An empty file that another process has locked needs `--force`.
 
 ## Test
 
-`tests/bugs/backup/export_fails_without_hard_links.py`.
+`tests/bugs/backup/export_fails_without_hard_links.py` and `export_replaces_file_without_hard_links.py`; the tests of `image/writer.rs`.

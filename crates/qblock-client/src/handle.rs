@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use qblock_protocol::{AttachmentId, Revision, VolumeId, WriterId};
+use qblock_protocol::{AttachmentId, Revision, VolumeId, WriterId, guard};
 use tokio::time::Instant;
 
 use crate::claim::LocalClaim;
@@ -98,6 +98,17 @@ impl HandleState {
         match *self.identity.borrow() {
             Identity::Attachment(attachment_id) => Some(attachment_id),
             Identity::Claim(_) => None,
+        }
+    }
+
+    pub fn set_user_lost(&self, is_lost: bool) {
+        self.is_lost.set(is_lost);
+        let Some(attachment_id) = self.get_attachment_id() else { return };
+        let key = (self.volume_id, attachment_id);
+        let mut unclosed_ids = self.context.claims.unclosed_ids.borrow_mut();
+        match is_lost && guard!("W6.gateway-reports-lost-id") {
+            true => unclosed_ids.insert_id(key, self.open_sequence, &self.context.cluster.state()),
+            false => unclosed_ids.record_disconnection(key, self.open_sequence),
         }
     }
 

@@ -9,6 +9,7 @@ use futures::future::join5;
 use qblock_protocol::message::control::{
     Connections, ControlError, DeclineRelease, DeferSeal, HolderAction, HolderRequest,
     MAX_CONTROL_WAIT, OpenTargets, PollReply, PollSession, RenewSession, ReportConnections,
+    ReportLostConnections,
 };
 use qblock_protocol::{ClusterVersion, NodeMode, VolumeEntry, VolumeId, guard};
 use tokio::sync::Notify;
@@ -244,10 +245,16 @@ impl Session {
         let attachment_ids = (self.volumes.borrow().get(&volume_id))
             .map_or_else(Vec::new, |volume| volume.attachment.open_ids.borrow().clone());
         let claim_ids = self.context.claims.list_connected_ids(volume_id);
+        let mut lost_ids = self.context.claims.unclosed_ids.borrow().list_ids(volume_id);
+        lost_ids.retain(|id| !attachment_ids.contains(id));
         let connections = Connections { claim_ids, attachment_ids };
-        let request =
+        let report =
             ReportConnections { holder: self.context.holder.clone(), request_id, connections };
-        Ok(self.context.cluster.call_controller(&request).await??)
+        let cluster = &self.context.cluster;
+        if lost_ids.is_empty() || cluster.state().cluster_version() < ClusterVersion::V5 {
+            return Ok(cluster.call_controller(&report).await??);
+        }
+        Ok(cluster.call_controller(&ReportLostConnections { report, lost_ids }).await??)
     }
 
     fn list_suspected_nodes(&self) -> Vec<String> {

@@ -116,7 +116,7 @@ impl Volume {
     /// Declares whether this handle's user can outlive it and return with a write, as a disconnected guest
     /// can. Its bare name then stays open until a later handle writes, or until an unlock (W2).
     pub fn set_user_lost(&self, is_lost: bool) {
-        self.handle.is_lost.set(is_lost);
+        self.handle.set_user_lost(is_lost);
     }
 
     /// Returns whether this is `NAME/ID`, and that ID is known to be revoked. Reads then fail too.

@@ -4,10 +4,14 @@
   default      ID. A migration to gateway-2 has completed, and its source still exists. `volume resize --reconnect` follows.
   --operator   ID. That migration used `volume transfer --to`. The source's gateway restarts.
                With --idle, that gateway also restarts before the transfer, so the source has no connection at it.
-  --withdrawn  A migration to gateway-2 is withdrawn, but its QEMU remains. That gateway restarts. With --bare: no ID.
+  --withdrawn  A migration to gateway-2 is withdrawn, but its QEMU remains. That gateway restarts. With --idle, it
+               restarts before the withdrawal too.
+  --proxy      Instead of the resize or the restart, the proxy of the source's connection is killed. Requires socat.
+  --bare       No ID.
   --control    Leaves out the resize or the restart.
 """
 
+import subprocess
 import sys
 import time
 
@@ -28,9 +32,15 @@ def list_failures():
             result = run_hook(cluster, index, [export_name])
             return result if result.returncode else run_hook(cluster, index, [export_name], "start", result.stdout)
 
-        source = QemuIo(cluster.get_socket_path(0), export_name, 2)
+        source_path = cluster.get_socket_path(0)
+        if "--proxy" in sys.argv:
+            source_path = f"{cluster.directory}/proxy.sock"
+            command = ["socat", "-d", "-d", f"UNIX-LISTEN:{source_path}", cluster.get_socket_path(0)]
+            proxy = subprocess.Popen(command, stderr=subprocess.PIPE)
+            assert any(b"listening on" in line for line in proxy.stderr)
+        source = QemuIo(source_path, export_name, 2)
         source.check_command("write -P 1 0 64k")
-        if "--idle" in sys.argv:
+        if "--idle" in sys.argv and "--withdrawn" not in sys.argv:
             cluster.restart_process("gateway-0")
             cluster.wait_until_healthy()
         if "--operator" in sys.argv:
@@ -41,11 +51,16 @@ def list_failures():
         destination.check_command("read 0 64k")
         stale_guest, stale_gateway, writer = source, "gateway-0", destination
         if "--withdrawn" in sys.argv:
+            if "--idle" in sys.argv:
+                cluster.restart_process("gateway-2")
+                cluster.wait_until_healthy()
             cluster.run_qblock("volume", "transfer", "disk", "--to", "gateway-0")
             stale_guest, stale_gateway, writer = destination, "gateway-2", source
         writer.check_command("write -P 2 0 64k")
         if "--control" in sys.argv:
             pass
+        elif "--proxy" in sys.argv:
+            proxy.kill()
         elif "--operator" in sys.argv or "--withdrawn" in sys.argv:
             cluster.restart_process(stale_gateway)
             cluster.wait_until_healthy()

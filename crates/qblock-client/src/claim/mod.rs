@@ -7,6 +7,7 @@ mod local_claim;
 mod report;
 mod saved_claims;
 mod store;
+mod unclosed_ids;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use self::report::ReportState;
 pub(crate) use self::saved_claims::{SavedClaims, SavedHandle};
 use self::store::StoreState;
 pub use self::store::{ClaimStore, StoredClaim};
+use self::unclosed_ids::UnclosedIds;
 use crate::context::ClientContext;
 use crate::handle::Identity;
 use crate::{ClientKind, ExportName};
@@ -42,6 +44,7 @@ pub(crate) struct ClaimTable {
     claims: RefCell<BTreeMap<ClaimKey, Rc<LocalClaim>>>,
     /// The ends that the leader has yet to learn, oldest first.
     unreported_ends: RefCell<Vec<ClaimChange>>,
+    pub unclosed_ids: RefCell<UnclosedIds>,
     sequence: Cell<u64>,
     report: ReportState,
     store: StoreState,

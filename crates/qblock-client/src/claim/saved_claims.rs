@@ -4,11 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use qblock_protocol::message::control::ClaimChange;
-use qblock_protocol::{AttachmentId, Revision, VolumeId, guard};
+use qblock_protocol::{AttachmentId, ClusterVersion, Revision, VolumeId, guard};
 use serde::{Deserialize, Serialize};
 
 use super::local_claim::SavedClaim;
-use super::{LocalClaim, StoredClaim, Validity};
+use super::{LocalClaim, StoredClaim, UnclosedIds, Validity};
 use crate::context::ClientContext;
 use crate::handle::{HandleState, Identity};
 
@@ -21,6 +21,9 @@ pub(crate) struct SavedClaims {
     report_sequence: u64,
     /// The closed handles that a request still refers to. Their end can record a lost client.
     abandoned_handles: Vec<SavedHandle>,
+    /// Empty at cluster version 4, whose previous executable must still be able to continue the session.
+    #[serde(default, skip_serializing_if = "UnclosedIds::is_empty")]
+    unclosed_ids: UnclosedIds,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +82,12 @@ impl ClientContext {
             abandoned_handles: (handles.filter(|handle| handle.is_abandoned()))
                 .map(|handle| handle.save_handle())
                 .collect(),
+            unclosed_ids: match self.cluster.state().cluster_version() >= ClusterVersion::V5
+                && guard!("W6.reload-keeps-lost-ids")
+            {
+                true => self.claims.unclosed_ids.borrow().clone(),
+                false => UnclosedIds::default(),
+            },
         }
     }
 
@@ -90,10 +99,12 @@ impl ClientContext {
             sequence,
             report_sequence,
             abandoned_handles,
+            unclosed_ids,
             ..
         } = saved;
         claims.into_iter().for_each(|claim| self.insert_claim(&LocalClaim::restore(claim)));
         self.claims.unreported_ends.replace(unreported_ends);
+        self.claims.unclosed_ids.replace(unclosed_ids);
         self.claims.sequence.set(sequence);
         self.claims
             .report

@@ -162,6 +162,7 @@ impl Service {
             .add_leader_route(Leader::handle_poll_session)
             .add_leader_route(Leader::handle_report_claims)
             .add_leader_route(Leader::handle_report_connections)
+            .add_leader_route(Leader::handle_report_lost_connections)
             .add_leader_route(Leader::handle_attach_writer)
             .add_leader_route(Leader::handle_detach)
             .add_leader_route(Leader::handle_renew_attachment)

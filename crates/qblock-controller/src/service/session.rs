@@ -9,8 +9,9 @@ use std::time::Duration;
 use qblock_protocol::message::control::{
     Connections, ControlError, DeclineRelease, DeferSeal, HolderAction, HolderRequest,
     MAX_CONTROL_WAIT, PollReply, PollSession, RenewSession, ReportConnections,
+    ReportLostConnections,
 };
-use qblock_protocol::{AttachEpoch, Holder, Revision, Role, VolumeId};
+use qblock_protocol::{AttachEpoch, AttachmentId, Holder, Revision, Role, VolumeId};
 use qblock_rpc::ServerConnection;
 use tokio::select;
 use tokio::sync::Notify;
@@ -77,7 +78,8 @@ pub(super) enum SessionOutcome {
     Done,
     Declined,
     Deferred,
-    Reported(Connections),
+    /// With the IDs that have lost their client.
+    Reported(Connections, Vec<AttachmentId>),
     Silent,
     /// The deadline passed before the session had acted or counted as silent.
     Late,
@@ -267,10 +269,20 @@ impl Leader {
     pub async fn handle_report_connections(
         &self,
         connection: &ServerConnection,
-        ReportConnections { holder, request_id, connections }: ReportConnections,
+        report: ReportConnections,
     ) -> HandlerResult<()> {
+        let request = ReportLostConnections { report, lost_ids: Vec::new() };
+        self.handle_report_lost_connections(connection, request).await
+    }
+
+    pub async fn handle_report_lost_connections(
+        &self,
+        connection: &ServerConnection,
+        ReportLostConnections { report, lost_ids }: ReportLostConnections,
+    ) -> HandlerResult<()> {
+        let ReportConnections { holder, request_id, connections } = report;
         let (action, answer) =
-            (HolderAction::ReportConnections, SessionOutcome::Reported(connections));
+            (HolderAction::ReportConnections, SessionOutcome::Reported(connections, lost_ids));
         self.record_answer(connection, &holder, request_id, action, answer)
     }
 
@@ -348,7 +360,7 @@ impl Leader {
         holder: Holder,
     ) -> HandlerResult<Option<Holder>> {
         match outcome {
-            SessionOutcome::Done | SessionOutcome::Reported(_) => Ok(None),
+            SessionOutcome::Done | SessionOutcome::Reported(..) => Ok(None),
             SessionOutcome::Silent => Ok(Some(holder)),
             SessionOutcome::Late => Err(self.create_retry_error()),
             SessionOutcome::Deferred => {

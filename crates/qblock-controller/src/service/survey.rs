@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use qblock_protocol::message::control::{Connections, HolderAction};
-use qblock_protocol::{AttachEpoch, Claim, ClaimId, Holder, Role, VolumeEntry, VolumeId};
+use qblock_protocol::{
+    AttachEpoch, AttachmentId, Claim, ClaimId, Holder, Role, VolumeEntry, VolumeId,
+};
 use tokio::time::Instant;
 
 use super::HandlerResult;
@@ -143,18 +145,21 @@ impl Leader {
         deadline: Instant,
     ) -> HandlerResult<()> {
         let queries = sessions.iter().map(|it| self.query_connections(it, volume_id, deadline));
-        let replies = try_join_all(queries).await?.into_iter().zip(sessions);
-        survey.sessions.extend(replies.filter_map(|(reply, session)| Some((session, reply?))));
+        for (reply, session) in try_join_all(queries).await?.into_iter().zip(sessions) {
+            let Some((connections, lost_ids)) = reply else { continue };
+            survey.lost_attachments.extend(lost_ids.into_iter().map(|id| (id, session.clone())));
+            survey.sessions.insert(session, connections);
+        }
         Ok(())
     }
 
-    /// Returns `None` if the session is silent.
+    /// Also returns the IDs that have lost their client. Returns `None` if the session is silent.
     async fn query_connections(
         &self,
         session: &Holder,
         volume_id: VolumeId,
         deadline: Instant,
-    ) -> HandlerResult<Option<Connections>> {
+    ) -> HandlerResult<Option<(Connections, Vec<AttachmentId>)>> {
         let wait = HolderWait {
             volume_id,
             attach_epoch: AttachEpoch::ZERO,
@@ -165,7 +170,7 @@ impl Leader {
             deadline,
         };
         match self.wait_for_session(session, wait, || true).await {
-            SessionOutcome::Reported(connections) => Ok(Some(connections)),
+            SessionOutcome::Reported(connections, lost_ids) => Ok(Some((connections, lost_ids))),
             SessionOutcome::Silent => Ok(None),
             _ => Err(self.create_retry_error()),
         }
@@ -173,10 +178,10 @@ impl Leader {
 }
 
 fn classify_reply(
-    reply: Option<Connections>,
+    reply: Option<(Connections, Vec<AttachmentId>)>,
     is_connected: impl FnOnce(Connections) -> bool,
 ) -> ClientStatus {
-    match reply.map(is_connected) {
+    match reply.map(|(connections, _)| is_connected(connections)) {
         Some(true) => ClientStatus::Connected,
         Some(false) => ClientStatus::Disconnected,
         None => ClientStatus::Silent,

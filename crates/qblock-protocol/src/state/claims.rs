@@ -79,6 +79,10 @@ pub struct MigrationSource {
     pub gateway_name: String,
     /// The session that had the guest's connection. Only it can report that connection's end.
     pub session_id: Option<u64>,
+    /// Whether the hook lets a guest boot on the transfer's destination, because this source had no
+    /// connection at an operator's transfer.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub permits_boot: bool,
 }
 
 impl MigrationSource {

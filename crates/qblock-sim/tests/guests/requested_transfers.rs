@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qblock_sim::RuleAction;
-use qblock_sim::fleet::ClientKind;
+use qblock_sim::fleet::{ClientKind, Fleet, StreamEnd, format_gateway_name};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -46,6 +46,51 @@ fn refuses_source_that_continues_after_hand_over_also_without_connection() {
         source.kill();
         fleet.decline_transfer(&source, 0).await.unwrap();
         fleet.request_transfer(&destination, 2).await.unwrap();
+    });
+}
+
+async fn check_source_with_lost_connection(fleet: &Fleet, is_reloaded: bool) {
+    let source = fleet.start_writer(0).await;
+    fleet.request_transfer(&source, 1).await.unwrap();
+    let destination = fleet.start_client(1, source.export_name(), ClientKind::Qemu).await.unwrap();
+    destination.write(0).await.unwrap();
+    // The leader then learns of the connection's end only from the next executable.
+    fleet.block_controllers(0, RuleAction::Drop);
+    source.get_connection().close_at_proxy(StreamEnd::Close);
+    sleep(SHORT_DELAY).await;
+    fleet.remove_faults();
+    if is_reloaded {
+        fleet.cluster().reload_nbd_gateway(&format_gateway_name(0)).await.unwrap().unwrap();
+    }
+    sleep(EXPIRY_DELAY).await;
+
+    assert_command_refused(fleet.request_transfer(&source, 2).await);
+
+    source.kill();
+    fleet.decline_transfer(&source, 0).await.unwrap();
+    fleet.request_transfer(&destination, 2).await.unwrap();
+}
+
+#[test]
+fn refuses_source_that_has_lost_its_connection() {
+    run_by_id_and_name(async |fleet| check_source_with_lost_connection(fleet, false).await);
+}
+
+#[test]
+fn refuses_source_that_has_lost_its_connection_before_reload() {
+    run_by_id(async |fleet| check_source_with_lost_connection(fleet, true).await);
+}
+
+#[test]
+fn admits_guest_of_id_that_has_reconnected_and_then_left_its_source_in_order() {
+    run_by_id(async |fleet| {
+        let guest = fleet.start_writer(0).await;
+        guest.get_connection().close_at_proxy(StreamEnd::Close);
+        guest.write(0).await.unwrap();
+        fleet.migrate_guest(&guest, 1).await.unwrap();
+        guest.write(0).await.unwrap();
+
+        fleet.request_transfer(&guest, 2).await.unwrap();
     });
 }
 

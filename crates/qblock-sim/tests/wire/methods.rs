@@ -69,7 +69,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, ReportClaims, AttachWriter, PollSession,
         Detach, RenewAttachment, DeclineRelease, FenceSilentHolder, ReportConnections, RenewSession,
-        PrepareRebuild, RestoreState, RemoveController, BeginRebuild, DeferSeal;
+        PrepareRebuild, RestoreState, RemoveController, BeginRebuild, DeferSeal,
+        ReportLostConnections;
     upgrade: GetUpgradeStatus, FinalizeUpgrade;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     floor: ListVolumeEntries, ListFloors;

@@ -68,7 +68,12 @@ impl StateMachine {
             let sources = &mut volume.migration_sources;
             sources
                 .retain(|it| (it.attachment_id, &it.gateway_name) != (attachment_id, &source_name));
-            sources.push(MigrationSource { attachment_id, gateway_name: source_name, session_id });
+            sources.push(MigrationSource {
+                attachment_id,
+                gateway_name: source_name,
+                session_id,
+                permits_boot: false,
+            });
         }
         Ok(self.publish_access_change(volume, None))
     }
@@ -140,6 +145,10 @@ impl StateMachine {
             return volume;
         }
         volume.migration_sources.retain(|source| !survey.has_guest_ended(previous, source));
+        // The session of a lost client has no further evidence, so the leader stops asking it.
+        (volume.migration_sources.iter_mut())
+            .filter(|source| survey.has_connection_ended(previous, source))
+            .for_each(|source| source.session_id = None);
         if let Some(transfer) = volume.transfer.take_if(|it| it.awaits_connection) {
             let attachment_id = find_attachment_id(previous, transfer.source_name.as_ref());
             let get_status = |name: &String| survey.get_guest_status(previous, attachment_id, name);

@@ -8,7 +8,7 @@ use qblock_protocol::{
     Claim, ClaimState, ClientHistory, Holder, Revision, Role, VolumeEntry, guard,
 };
 
-use super::{restore_closed_claims, set_claim_state};
+use super::{find_head_claim, restore_closed_claims, set_claim_state};
 use crate::machine::StateMachine;
 
 /// Beyond this many sessions, a delayed duplicate from the least recent one is no longer recognized.
@@ -47,6 +47,14 @@ impl StateMachine {
                     let updated = (volumes.entry(volume.volume_id))
                         .or_insert_with(|| restore_closed_claims(volume));
                     reporter.apply_change(change, &mut updated.claims, Some(volume));
+                    if change.status == ClaimStatus::Ended
+                        && find_head_claim(updated, &holder.name).is_none()
+                    {
+                        // The bare name's guest has disconnected in order (W6).
+                        (updated.migration_sources).retain(|it| {
+                            it.attachment_id.is_some() || it.gateway_name != holder.name
+                        });
+                    }
                 }
                 None if is_gateway => {
                     let table = former_claims

@@ -1,9 +1,11 @@
 //! What the leader has learned from a volume's clients directly before a command.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_protocol::message::control::Connections;
-use qblock_protocol::{AttachmentId, Claim, ClaimId, Holder, MigrationSource, VolumeEntry};
+use qblock_protocol::{
+    AttachmentId, Claim, ClaimId, ClientHistory, Holder, MigrationSource, VolumeEntry, guard,
+};
 use serde::{Deserialize, Serialize};
 
 use super::find_head_claim;
@@ -26,6 +28,8 @@ pub(crate) struct Survey {
     pub silent_holder: Option<Holder>,
     /// The replies of the sessions that were asked for a guest of any identity.
     pub sessions: BTreeMap<Holder, Connections>,
+    /// The IDs that have lost their client in one of `sessions`.
+    pub lost_attachments: BTreeSet<(AttachmentId, Holder)>,
     /// The gateways that were asked to confirm that they have reported all their claims, and have not.
     pub unconfirmed_names: Vec<String>,
 }
@@ -71,8 +75,39 @@ impl Survey {
         Some(session.session_id)
     }
 
-    /// Returns whether the session that had the guest's connection has replied that it has none.
+    /// Returns the record of a gateway that a transfer leaves, or `None` if it can have no guest.
+    pub fn create_migration_source(
+        &self,
+        volume: &VolumeEntry,
+        attachment_id: Option<AttachmentId>,
+        gateway_name: &str,
+    ) -> Option<MigrationSource> {
+        let session_id = self.find_guest_session_id(volume, attachment_id, gateway_name);
+        // An idle guest does not reconnect.
+        let can_have_idle_guest = guard!("W6.source-without-connection-is-recorded")
+            && (attachment_id.is_some() || has_reconnecting_claim(volume, gateway_name));
+        (session_id.is_some() || can_have_idle_guest).then(|| MigrationSource {
+            attachment_id,
+            gateway_name: gateway_name.into(),
+            session_id,
+            permits_boot: session_id.is_none(),
+        })
+    }
+
+    /// Returns whether the guest has disconnected in order. A connection that a proxy, the network or the
+    /// gateway has ended equals that of a killed process.
     pub fn has_guest_ended(&self, volume: &VolumeEntry, source: &MigrationSource) -> bool {
+        let is_lost = match source.attachment_id.zip(source.get_session()) {
+            Some(key) => self.lost_attachments.contains(&key),
+            // Such a claim ends with an orderly disconnection (W2).
+            None => has_reconnecting_claim(volume, &source.gateway_name),
+        };
+        self.has_connection_ended(volume, source)
+            && !(is_lost && guard!("W6.lost-client-is-no-evidence"))
+    }
+
+    /// Returns whether the session that had the guest's connection has replied that it has none.
+    pub fn has_connection_ended(&self, volume: &VolumeEntry, source: &MigrationSource) -> bool {
         let reply = source.get_session().and_then(|session| self.sessions.get(&session));
         reply.is_some_and(|connections| match source.attachment_id {
             Some(attachment_id) => !connections.attachment_ids.contains(&attachment_id),
@@ -80,4 +115,10 @@ impl Survey {
                 .is_none_or(|claim| !connections.claim_ids.contains(&claim.claim_id)),
         })
     }
+}
+
+fn has_reconnecting_claim(volume: &VolumeEntry, gateway_name: &str) -> bool {
+    find_head_claim(volume, gateway_name).is_some_and(|claim| {
+        claim.is_gateway && claim.client_history >= ClientHistory::Reconnecting
+    })
 }

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{
-    Claim, ClaimId, ClaimState, ClientHistory, ClusterVersion, Holder, MigrationSource, Transfer,
-    VolumeEntry, guard,
+    Claim, ClaimId, ClaimState, ClientHistory, ClusterVersion, Holder, Transfer, VolumeEntry, guard,
 };
 use shell_words::quote;
 
@@ -50,20 +49,22 @@ impl StateMachine {
         if is_implicit && !(is_withdrawal && pending.is_some()) {
             check_only_guest(&volume, source_name.as_ref(), Some(&destination_name), survey)?;
         }
-        // An operator who names a source without a connection states that its guest is the rightful one.
         let attachment_id = find_attachment_id(&volume, source_name.as_ref());
         if let Some(name) = source_name.as_ref().filter(|_| !is_implicit)
             && survey.find_guest_session_id(&volume, attachment_id, name).is_none()
         {
-            (volume.migration_sources)
-                .retain(|it| (it.attachment_id, &it.gateway_name) != (attachment_id, name));
+            (volume.migration_sources.iter_mut())
+                .filter(|it| (it.attachment_id, &it.gateway_name) == (attachment_id, name))
+                .for_each(|source| source.permits_boot = true);
+        }
+        if let Some(obstacle) =
+            self.replace_transfer(&mut volume, source_name, destination_name, survey)
+        {
+            return Ok(obstacle);
         }
         // An operator's transfer does not expire.
         volume.transfer.iter_mut().for_each(|transfer| transfer.awaits_connection = false);
-        Ok(match self.replace_transfer(&mut volume, source_name, destination_name, survey) {
-            Some(obstacle) => obstacle,
-            None => self.publish_access_change(volume, None),
-        })
+        Ok(self.publish_access_change(volume, None))
     }
 
     /// Starts a checked transfer, or withdraws the pending one if both names are equal. Returns the
@@ -88,13 +89,20 @@ impl StateMachine {
         let is_withdrawal = source_name.as_ref() == Some(&destination_name);
         let attachment_id = find_attachment_id(volume, source_name.as_ref());
         // A process on the source, or on an abandoned destination, can outlast its right to write.
-        let abandoned_name = volume.transfer.as_ref().map(|pending| &pending.destination_name);
+        let abandoned = volume.transfer.as_ref().filter(
+            |Transfer { destination_name: name, awaits_connection, .. }| {
+                // The hook confirms a requested transfer before any process starts.
+                !awaits_connection
+                    || survey.find_guest_session_id(volume, attachment_id, name).is_some()
+            },
+        );
+        let abandoned_name = abandoned.map(|pending| &pending.destination_name);
         let mut left_names = BTreeSet::from_iter(source_name.iter().chain(abandoned_name));
         left_names.remove(&destination_name);
-        let connected_sources = Vec::from_iter(left_names.into_iter().filter_map(|name| {
-            let session_id = Some(survey.find_guest_session_id(volume, attachment_id, name)?);
-            Some(MigrationSource { attachment_id, gateway_name: name.clone(), session_id })
-        }));
+        let new_sources = Vec::from_iter(
+            (left_names.into_iter())
+                .filter_map(|name| survey.create_migration_source(volume, attachment_id, name)),
+        );
         if source_name.as_ref().is_some_and(|name| volume.find_transfer_to(name).is_some()) {
             // The guest has migrated, and not written since.
             if let Some(obstacle) = survey.find_responsive_holder(volume) {
@@ -121,10 +129,10 @@ impl StateMachine {
             source.attachment_id != attachment_id
                 || (source.gateway_name != destination_name
                     && Some(&source.gateway_name) != source_name.as_ref()
-                    && connected_sources.iter().all(|it| it.gateway_name != source.gateway_name))
+                    && new_sources.iter().all(|it| it.gateway_name != source.gateway_name))
         });
         if self.cluster().cluster_version() >= ClusterVersion::V5 {
-            volume.migration_sources.extend(connected_sources);
+            volume.migration_sources.extend(new_sources);
         }
         if !is_withdrawal {
             let revision = self.state.get_next_revision();

@@ -103,6 +103,14 @@ pub struct ReportConnections {
     pub connections: Connections,
 }
 
+/// Replaces `ReportConnections` from cluster version 5 on, if `lost_ids` is not empty.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportLostConnections {
+    pub report: ReportConnections,
+    /// The IDs whose newest connection has ended, and has lost its client (W6).
+    pub lost_ids: Vec<AttachmentId>,
+}
+
 /// The identities that have an open connection, or an open handle of a Rust client.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Connections {

@@ -35,6 +35,7 @@ pub use self::caller::{
 };
 pub use self::claims::{
     AttachWriter, ClaimChange, ClaimStatus, Connections, ReportClaims, ReportConnections,
+    ReportLostConnections,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
@@ -99,6 +100,7 @@ define_methods! {
     143: BeginRebuild => ControlReply<Revision>, [Admin];
 
     149: DeferSeal => ControlReply<()>, [Admin, Gateway];
+    490: ReportLostConnections => ControlReply<()>, [Admin, Gateway];
 
     400: AdministerWithOptions => ControlReply<AdminReply>, [Admin, Operator];
     401: RecordAction => ControlReply<()>, [Admin, Gateway, Monitor, Operator];

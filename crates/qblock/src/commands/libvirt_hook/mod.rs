@@ -194,6 +194,7 @@ impl Hook {
             let source_name = self.find_transfer(export).and_then(|transfer| transfer.source_name);
             self.find_volume(export).is_some_and(|volume| {
                 (volume.migration_sources.iter())
+                    .filter(|source| !source.permits_boot)
                     .any(|source| Some(&source.gateway_name) == source_name.as_ref())
             })
         };

@@ -125,6 +125,75 @@ fn records_connected_gateway_that_operator_has_left() {
 }
 
 #[test]
+fn records_gateway_without_connection_that_transfer_has_left() {
+    assert_states(
+        "attach a; open-id a; write a; ",
+        &[
+            (
+                "restart a; transfer b; open-id b; write b; request-transfer c !stale guest",
+                "id:b holder:b",
+            ),
+            (
+                "silence a; transfer a b; open-id b; write b; transfer c !stale guest",
+                "id:b holder:b",
+            ),
+            (
+                "request-transfer b; restart a; transfer a b; open-id b; write b; transfer c !stale guest",
+                "id:b holder:b",
+            ),
+            (
+                "transfer b; open-id b; restart b; transfer a a; request-transfer c !stale guest",
+                "id:a holder:a",
+            ),
+            (
+                "request-transfer b; confirm-transfer b; request-transfer c; request-transfer d !stale guest",
+                "id:a a>c holder:a",
+            ),
+            ("request-transfer b; request-transfer c; request-transfer d", "id:a a>d holder:a"),
+            ("request-transfer b; transfer a a; request-transfer c", "id:a a>c holder:a"),
+            (
+                "restart a; transfer b; open-id b; write b; decline-transfer a; request-transfer c",
+                "id:b b>c holder:b",
+            ),
+            (
+                "restart a; transfer b; open-id b; write b; unlock; request-transfer c",
+                "id:b b>c holder:b",
+            ),
+        ],
+    );
+    assert_states(
+        "open a; negotiate-as-qemu a; write a; lose a; transfer a b; open b; write b; ",
+        &[("request-transfer c !stale guest", "a:standby b:writer holder:b")],
+    );
+}
+
+#[test]
+fn keeps_source_that_has_lost_its_client() {
+    assert_states(
+        "attach a; open-id a; write a; request-transfer b; open-id b; write b; interrupt a; ",
+        &[
+            (
+                "request-transfer c !stale guest; check; request-transfer c !stale guest",
+                "id:b holder:b",
+            ),
+            ("check; decline-transfer a; request-transfer c", "id:b b>c holder:b"),
+        ],
+    );
+    assert_states(
+        "open a; negotiate-as-qemu a; write a; request-transfer b; open b; write b; lose a; ",
+        &[
+            (
+                "request-transfer c !stale guest; check; request-transfer c !stale guest",
+                "a:standby b:writer holder:b",
+            ),
+            ("check; decline-transfer a; request-transfer c", "a:standby b:writer b>c holder:b"),
+            // The report of an orderly disconnection can follow the survey.
+            ("check; close a; open a; request-transfer c", "a:reader b:writer b>c holder:b"),
+        ],
+    );
+}
+
+#[test]
 fn expires_requested_transfer_whose_destination_has_never_connected() {
     assert_states(
         "attach a; open-id a; write a; request-transfer b; ",

@@ -37,6 +37,8 @@ struct Client {
     /// Of its latest connection.
     open_revision: Revision,
     is_connected: bool,
+    /// Whether a proxy or the gateway has ended its connection of an ID.
+    is_lost: bool,
     is_silent: bool,
     last_report: Option<ReportClaims>,
 }
@@ -190,6 +192,7 @@ impl Scenario {
                 status = Some(ClaimStatus::Adopted);
             }
             "lose" => client.is_connected = false,
+            "interrupt" => (client.is_connected, client.is_lost) = (false, true),
             "silence" | "resume" => client.is_silent = action == "silence",
             "restart" => client = Client { session_id: client.session_id + 1, ..Client::default() },
             "repeat" => {
@@ -291,6 +294,8 @@ impl Scenario {
                 claim_ids: Vec::from_iter(client.claim.as_ref().map(|claim| claim.claim_id)),
                 attachment_ids: Vec::from_iter(client.attachment_id),
             });
+            let lost_id = client.attachment_id.filter(|_| client.is_lost);
+            survey.lost_attachments.extend(lost_id.map(|id| (id, client.to_holder(name))));
             survey.sessions.insert(client.to_holder(name), connections.unwrap_or_default());
         }
         let silent_clients = self.clients.iter().filter(|(_, client)| client.is_silent);
