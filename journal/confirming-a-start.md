@@ -140,7 +140,7 @@ In the second it is stale. The new content would be right in both, but no copy o
 A read error of C instead of a wrong checksum changes nothing, because A and B cannot tell whether it ends. It equals a silent third member.
 `reads_previous_version_after_two_reboots_if_only_copy_of_pending_version_is_damaged` runs the first execution.
 
-An independent model-run [review](review-of-0.3.md#a-damaged-third-copy) refuted this for a write of part of a block, whose pages can be intact beside a damaged one.
+An independent model-run [review](review-of-0.3.md#a-damaged-third-copy) refuted this for a write of part of a block, whose pages can be intact beside a damaged one. [That is fixed](bugs/adoption-skips-damaged-write.md).
 
 ## Seed 340058282
 

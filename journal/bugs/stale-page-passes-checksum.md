@@ -39,8 +39,14 @@ that the node already holds.
 Two versions of a page that an earlier release wrote still have one checksum, and a fallback read or a repair could fetch the old one from a
 restored node before its rejoin. With read errors on the other members, 430 of 480 pages were old.
 
-A node that has lost an incarnation now refuses `ReadCopy` for the groups that it has not joined since, and drops its cached copies. A join or
+A node that has lost an incarnation now refuses `ReadCopy` for the groups that it has not joined since, and drops its cached copies. A
 rebuild uses such a copy, through `ReadUnverifiedCopy`, only if no current member supplies one. Refusing only CRC-32C pages was rejected,
 because a stale row can also report a page as zeros. `stale_page_passes_legacy_checksum.py --read-errors` is the test; none covers the cached copies.
 
-If both other members cannot read a block during the rejoin itself, the restored copy is kept unverified. That takes faults on all three disks.
+## A join without another copy
+
+If both other members could not read a block during the join itself, the restored copy was kept or copied unverified. Repair then spread it to both of them.
+
+Dropping that copy was rejected: after most restores it is right, and it can be the last one. So the join fails while the block's current version has only such a copy, and that can have
+checksums of 0.2.0 or earlier. The group keeps two members until one can read the block, it is overwritten, or the restored node is emptied; the node's log names the block.
+The tests are `delays_rejoin_with_legacy_copy_that_no_member_can_verify` and `delays_replacement_from_legacy_copy_that_no_member_can_verify`.

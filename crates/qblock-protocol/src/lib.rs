@@ -33,7 +33,10 @@ pub use identifier::{
 pub use latency::LatencyHistogram;
 pub use method::{Method, Role, WIRE_FORMAT_VERSION};
 pub use page_cache::PageCache;
-pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_checksum};
+pub use pages::{
+    Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_legacy_checksum,
+    compute_page_checksum,
+};
 pub use qblock_guard::guard;
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{

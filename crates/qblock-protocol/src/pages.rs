@@ -36,7 +36,7 @@ pub fn compute_page_checksum(key: BlockKey, page_index: usize, page: &[u8]) -> u
 }
 
 /// Returns the checksum that releases up to 0.2.0 stored. A page keeps it until it is overwritten.
-fn compute_legacy_checksum(key: BlockKey, page_index: usize, page: &[u8]) -> u32 {
+pub fn compute_legacy_checksum(key: BlockKey, page_index: usize, page: &[u8]) -> u32 {
     (checksum(CrcAlgorithm::Crc32Iscsi, page) ^ hash_address(key, page_index)) as u32
 }
 
@@ -126,6 +126,14 @@ impl Pages {
             Some(page) => Err(PagesError::ChecksumMismatch { key, page_index: page.index }),
             None => Ok(()),
         }
+    }
+
+    /// Returns whether the checksums of this verified block can be from 0.2.0 or earlier. Another version
+    /// of a page can then have the same one, and an outdated row can report all pages as zeros.
+    pub fn can_have_legacy_checksums(&self, key: BlockKey) -> bool {
+        let is_legacy =
+            |page: Page| compute_page_checksum(key, page.index, page.data) != page.checksum;
+        self.mask.is_empty() || self.iter().any(is_legacy)
     }
 
     /// Returns the pages that are also in `selection`. Shares the buffer if they are adjacent in it.

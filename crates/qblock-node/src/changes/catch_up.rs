@@ -16,7 +16,7 @@ use qblock_protocol::message::repair::{GroupHeader, Selection};
 use qblock_protocol::message::session::FetchEntries;
 use qblock_protocol::{
     AttachEpoch, BlockKey, BlockState, GroupEntry, GroupId, Member, NodeId, PageMask, Pages,
-    PayloadStatus, VolumeId,
+    PayloadStatus, VolumeId, guard,
 };
 use qblock_store::{
     DIGEST_BUCKET_COUNT, Reservation, Scope, SpaceClass, WriteError, compute_bucket_index,
@@ -367,7 +367,14 @@ impl<'a> CatchUp<'a> {
         let is_unreadable =
             async |index| has_status(self.sources[index], CopyStatus::Unreadable).await;
         match reply {
-            Ok(Some(block)) if block.verify(key).is_ok() => Ok(Some(block)),
+            Ok(Some(block)) if block.verify(key).is_ok() => {
+                // `ReadCopy` refuses a copy from before a rollback.
+                let is_unverified = is_lost
+                    && block.can_have_legacy_checksums(key)
+                    && self.replica.cluster.call_node(leaving.node_id, &request).await?.is_none()
+                    && guard!("R8.join-refuses-unverified-source");
+                if is_unverified { Err(JoinError::CopyUnverified(key)) } else { Ok(Some(block)) }
+            }
             // The lost member may have acknowledged it. Its holder keeps it, and supplies it if the
             // error ends.
             _ if is_lost && (is_unreadable(0).await || is_unreadable(1).await) => Ok(None),

@@ -1,12 +1,17 @@
 //! The entries that a joining node still has from an earlier membership of the group (R8).
 
+use std::cell::RefCell;
+use std::cmp::Ordering;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::{CopyStatus, VerifyCopy};
+use qblock_protocol::message::change::FetchCurrentBlock;
 use qblock_protocol::message::repair::GroupHeader;
-use qblock_protocol::{BlockKey, Member, Version};
+use qblock_protocol::{BlockKey, Member, Version, guard};
 use qblock_store::{DropEvidence, Scope};
 
 use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
+use crate::membership::is_copy_trusted;
 use crate::pacer::TransferKind;
 use crate::replica::Replica;
 
@@ -34,28 +39,66 @@ pub(super) async fn drop_entry(
 /// Reads the copies that this node holds from an earlier membership, which flags the damaged ones,
 /// and drops each entry with a payload that differs from that of one of `sources`.
 ///
-/// Valid checksums do not prove a version if the files were restored from different times.
+/// Valid checksums of 0.2.0 or earlier do not prove a version if the files were restored from different
+/// times. Returns the copies of that kind which no source can read.
 pub(super) async fn verify_local_copies(
     replica: &Replica,
     header: GroupHeader,
     sources: &[Member],
-) -> Result<(), JoinError> {
-    let mut keys = Vec::new();
+) -> Result<Vec<(BlockKey, Version)>, JoinError> {
+    let (mut keys, unverified_copies) = (Vec::new(), RefCell::new(Vec::new()));
     replica.entries.visit_entries(&Scope::Group(header.group_id), |key, _| keys.push(key)).await;
     let verify_entry = async |key| {
         for version in replica.store.list_stored_versions(key) {
             replica.pacer.wait_for_turn(TransferKind::Relocation).await;
-            if let Ok(block) = replica.store.read_block_uncached(key, version).await
-                && let Some(expected) = fetch_content_hash(replica, key, version, sources).await?
-                && block.compute_content_hash() != expected
-            {
-                tracing::warn!(%key, %version, "an earlier copy differs from a member's; replacing it");
-                return drop_entry(replica, header, key).await;
+            let Ok(block) = replica.store.read_block_uncached(key, version).await else { continue };
+            match fetch_content_hash(replica, key, version, sources).await? {
+                Some(expected) if block.compute_content_hash() != expected => {
+                    tracing::warn!(%key, %version, "an earlier copy differs from a member's; replacing it");
+                    return drop_entry(replica, header, key).await;
+                }
+                None if !is_copy_trusted(replica, key) && block.can_have_legacy_checksums(key) => {
+                    unverified_copies.borrow_mut().push((key, version));
+                }
+                _ => {}
             }
         }
         Ok(())
     };
-    stream::iter(keys).map(Ok).try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, verify_entry).await
+    stream::iter(keys)
+        .map(Ok)
+        .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, verify_entry)
+        .await?;
+    Ok(unverified_copies.into_inner())
+}
+
+/// Fails if one of `copies` can have the current version of `sources`. It can be the last right copy or
+/// a wrong one, so this node neither drops nor serves it.
+pub(super) async fn check_copies_outdated(
+    replica: &Replica,
+    GroupHeader { group_epoch, .. }: GroupHeader,
+    sources: &[Member],
+    copies: &[(BlockKey, Version)],
+) -> Result<(), JoinError> {
+    let check_copy = async |&(key, version): &(BlockKey, Version)| {
+        for source in sources {
+            replica.pacer.wait_for_turn(TransferKind::Relocation).await;
+            let request = FetchCurrentBlock { group_epoch, key };
+            let current = replica.cluster.call_node(source.node_id, &request).await?;
+            let state = current.ok_or(JoinError::MemberUnavailable(source.node_id))?.state;
+            match state.map(|state| (state.record.version.cmp(&version), state.is_committed)) {
+                Some((Ordering::Equal, _) | (Ordering::Greater, false))
+                    if guard!("R8.join-refuses-unverified-copy") =>
+                {
+                    return Err(JoinError::CopyUnverified(key));
+                }
+                Some((Ordering::Greater, true)) => break,
+                _ => {}
+            }
+        }
+        Ok(())
+    };
+    stream::iter(copies).map(Ok).try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, check_copy).await
 }
 
 /// Returns `None` if no source can read the version, so that it is outdated or the last copy.

@@ -21,7 +21,7 @@ use super::Changes;
 use super::attempts::{JoinAction, JoinAttempts};
 use super::catch_up::CatchUp;
 use super::decision::{get_undecided_group, propose_abort, propose_activation, track_changes};
-use super::earlier_copies::verify_local_copies;
+use super::earlier_copies::{check_copies_outdated, verify_local_copies};
 use super::outcome::record_outcomes;
 use crate::membership::{report_position, store_source_positions};
 use crate::replica::Replica;
@@ -63,6 +63,11 @@ pub(super) enum JoinError {
          run `qblock node remove`"
     )]
     PayloadUnavailable(BlockKey),
+    #[error(
+        "no member can read {0}, and the copy on a restored disk can have outdated pages; repair \
+         the members' disks, overwrite the block, or empty the restored node's data directory"
+    )]
+    CopyUnverified(BlockKey),
     #[error(
         "a disk fails to read the latest copy of {0}; repeat the command, or run `qblock node remove` \
          for the node whose log shows the error"
@@ -217,7 +222,9 @@ impl<'a> Join<'a> {
             }
         }
         if !self.verified_group_ids.borrow().contains(&group_id) {
-            verify_local_copies(replica, catch_up.header, &catch_up.sources).await?;
+            let (header, sources) = (catch_up.header, &catch_up.sources);
+            let unverified_copies = verify_local_copies(replica, header, sources).await?;
+            check_copies_outdated(replica, header, sources, &unverified_copies).await?;
             self.verified_group_ids.borrow_mut().insert(group_id);
         }
         Ok(catch_up)

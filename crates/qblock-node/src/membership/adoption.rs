@@ -14,20 +14,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{TryStreamExt, stream};
 use qblock_protocol::message::block::VoteError;
 use qblock_protocol::message::change::{
-    DifferentEntries, ListDifferentEntries, ListRecentEntries, ReadUnverifiedCopy, RecentEntries,
+    DifferentEntries, ListDifferentEntries, ListRecentEntries, ReadPartialCopy, ReadUnverifiedCopy,
+    RecentEntries,
 };
 use qblock_protocol::message::pending_limit::SuspendPendingLimit;
 use qblock_protocol::message::repair::Entry;
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
-    AttachEpoch, BlockKey, BlockState, Content, GroupEntry, GroupEpoch, GroupId, Member, Method,
-    NodeId, PayloadStatus, RecordKind, VolumeId, guard,
+    AttachEpoch, BlockKey, BlockState, ClusterVersion, Content, GroupEntry, GroupEpoch, GroupId,
+    Member, Method, NodeId, Pages, PayloadStatus, RecordKind, VolumeId, guard,
 };
 use qblock_quorum::CallError;
 use qblock_store::{AcceptKind, Reservation, SpaceClass, WriteError};
 
 use super::CALL_ATTEMPT_COUNT;
 use super::metadata::{AdoptionProgress, MetadataChange};
+use super::partial_copies::complete_copy;
 use super::positions::is_same_boot;
 use crate::entries::{LISTING_PAGE_SIZE, MUTATIONS_PER_COMMIT, is_floor_ballot};
 use crate::replica::Replica;
@@ -334,9 +336,25 @@ impl Adoption<'_> {
         Ok(result?)
     }
 
-    /// Skips an unreplicated pending record for which `partner` has no intact payload.
+    async fn fetch_block(&self) -> Result<Option<Pages>, CallError> {
+        let Self { replica, partner, entry: Entry { key, state, .. }, .. } = *self;
+        // A partner that has rebooted too does not know yet that this node has compared its log.
+        let request = ReadUnverifiedCopy { key, version: state.record.version };
+        let block = call_partner(replica, partner, &request).await?;
+        let block = block.filter(|block| block.verify(key).is_ok());
+        if block.is_none()
+            && replica.cluster.state().cluster_version() >= ClusterVersion::V5
+            && guard!("R9.adoption-completes-damaged-copy")
+            && let Some(copy) = call_partner(replica, partner, &ReadPartialCopy(request)).await?
+        {
+            return Ok(complete_copy(replica, key, copy).await);
+        }
+        Ok(block)
+    }
+
+    /// Skips an unreplicated pending record of which a page is intact neither on `partner` nor here.
     async fn store_entry(self) -> Result<(), AdoptionError> {
-        let Self { replica, partner, entry: Entry { key, state, .. }, .. } = self;
+        let Self { replica, entry: Entry { key, state, .. }, .. } = self;
         let (store, BlockState { ballot, record, .. }) = (&replica.store, state);
         if !self.is_permitted() {
             return Ok(());
@@ -344,13 +362,10 @@ impl Adoption<'_> {
         let (mut content, mut slot) = (None, Ok(Reservation::default()));
         if record.kind != RecordKind::Payload || store.has_payload(key, record.version) {
             content = Some(Content::Omitted);
-        } else if state.payload_status == PayloadStatus::Present
+        } else if state.payload_status != PayloadStatus::Missing
             && self.is_pending_record_acceptable()
         {
-            // A partner that has rebooted too does not know yet that this node has compared its log.
-            let request = ReadUnverifiedCopy { key, version: record.version };
-            let block = call_partner(replica, partner, &request).await?;
-            content = block.filter(|block| block.verify(key).is_ok()).map(Content::Block);
+            content = self.fetch_block().await?.map(Content::Block);
             if content.is_some() {
                 slot = self.reserve_slot().await;
             }

@@ -9,8 +9,8 @@ use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{AttachEpoch, GroupEntry, GroupId, Member, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
-/// A position from an earlier boot than these is compared only by its sequence.
-const MAX_BOOT_COUNT: usize = 256;
+/// A position from an earlier boot than these is compared only by its sequence, and confirms no start.
+pub(super) const MAX_BOOT_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Metadata {

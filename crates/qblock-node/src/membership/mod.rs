@@ -8,6 +8,7 @@ mod history;
 mod identity;
 mod leader_position;
 mod metadata;
+mod partial_copies;
 mod positions;
 mod probe;
 mod removal;
@@ -69,6 +70,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         })
         .route(bind_handler(replica, adoption_source::handle_list_different_entries))
         .route(bind_handler(replica, adoption_source::handle_list_recent_entries))
+        .route(bind_handler(replica, partial_copies::handle_read_partial_copy))
         .route(bind_handler(replica, positions::handle_store_positions))
         .route(bind_handler(replica, positions::handle_report_position))
         .route(bind_handler(replica, positions::handle_forward_positions))

@@ -6,8 +6,9 @@ use qblock_protocol::message::position::{
     ForwardPositions, PositionReceipt, ReportPosition, StorePositions, StoredPosition,
     is_position_lost,
 };
-use qblock_protocol::message::session::Witness;
+use qblock_protocol::message::session::{LogPosition, Witness};
 
+use super::metadata::MAX_BOOT_COUNT;
 use crate::replica::Replica;
 use crate::voted_sequences::VoteScope;
 
@@ -105,10 +106,18 @@ pub(super) async fn handle_report_position(
 
 /// Returns `None` while the node needs a new incarnation.
 pub(super) fn create_report(replica: &Replica) -> Option<ReportPosition> {
-    let identity = &replica.identity;
+    let (identity, mut boots) = (&replica.identity, replica.journal.metadata().boots.clone());
+    if boots.len() == MAX_BOOT_COUNT
+        && !identity.is_confirmed()
+        && guard!("R9.forgotten-boot-confirms-nothing")
+    {
+        // No position matches this boot. A holder therefore keeps one from before the list, and does not
+        // count. This node's own check lacks the boot, so such a position ends no incarnation either.
+        boots.insert(0, LogPosition::default());
+    }
     Some(ReportPosition {
         witness: Witness { member: identity.get_member()?, position: identity.get_position() },
-        boots: replica.journal.metadata().boots.clone(),
+        boots,
         witness_revision: None,
     })
 }

@@ -4,12 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use super::block::Vote;
 use super::control::SpaceReport;
-use super::demand::{describe_block_fetch, describe_unverified_read};
+use super::demand::{describe_block_fetch, describe_partial_read, describe_unverified_read};
 use super::repair::Entry;
 use super::session::Witness;
 use crate::{
-    AttachEpoch, Ballot, BlockKey, BlockState, ChangeOutcome, GroupEpoch, GroupId, Member, Pages,
-    ReplicaSetChange, Revision, StateUpdate, Version, define_methods,
+    AttachEpoch, Ballot, BlockKey, BlockState, ChangeOutcome, GroupEpoch, GroupId, Member,
+    PAGES_PER_BLOCK, PageMask, Pages, ReplicaSetChange, Revision, StateUpdate, Version,
+    define_methods,
 };
 
 define_methods! {
@@ -24,6 +25,7 @@ define_methods! {
     259: ListRecentEntries => RecentEntries, [Node];
     260: ListDifferentEntries => Option<DifferentEntries>, [Node];
     261: VoteOnAborts => Option<ChangeVotes>, [Node];
+    269: ReadPartialCopy => Option<PartialCopy>, [Node], describe_partial_read;
 }
 
 /// Sent by a rebooted node before it votes. Lists the receiver's entries in the digest buckets that
@@ -166,6 +168,27 @@ pub struct CurrentBlock {
 pub struct ReadUnverifiedCopy {
     pub key: BlockKey,
     pub version: Version,
+}
+
+/// Reads the intact pages of a pending version (R9). Needs cluster version 5.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadPartialCopy(pub ReadUnverifiedCopy);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartialCopy {
+    /// The pages whose content is known. Those that `pages` leaves out are zeros.
+    pub known: PageMask,
+    pub pages: Pages,
+    pub remainder: RemainingPages,
+}
+
+/// Identifies the pages that a [`PartialCopy`] lacks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum RemainingPages {
+    /// They equal those of this version of the key.
+    Base(Version),
+    /// They have these checksums, by page index.
+    Checksums([u32; PAGES_PER_BLOCK]),
 }
 
 /// A group and the epoch in which one of its changes is in progress.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::block::{Accept, Read, ReadCommitted, ReadCopy, ReadThrough};
-use super::change::{FetchCurrentBlock, ReadUnverifiedCopy};
+use super::change::{FetchCurrentBlock, ReadPartialCopy, ReadUnverifiedCopy};
 use crate::{BLOCK_BYTES, BlockIndex, BlockKey, PAGE_BYTES, VolumeId};
 
 /// A message takes a node about as long as this much payload.
@@ -96,4 +96,8 @@ pub(super) fn describe_block_fetch(request: &FetchCurrentBlock) -> Demand {
 
 pub(super) fn describe_unverified_read(request: &ReadUnverifiedCopy) -> Demand {
     Demand::from_block_read(request.key, BLOCK_BYTES)
+}
+
+pub(super) fn describe_partial_read(request: &ReadPartialCopy) -> Demand {
+    describe_unverified_read(&request.0)
 }

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::slice;
 use std::time::Duration;
@@ -17,7 +18,9 @@ use qblock_protocol::message::position::{
 };
 use qblock_protocol::message::repair::{CompareDigests, ReadEntries, ReportMissed};
 use qblock_protocol::message::session::{LogPosition, PushState, Witness};
-use qblock_protocol::{GroupId, Method, NodeId};
+use qblock_protocol::{
+    BlockState, GroupId, Method, NodeId, PAGE_BYTES, PageMask, Pages, compute_legacy_checksum,
+};
 use qblock_quorum::WitnessPolicy;
 use qblock_sim::{Cluster, ClusterOptions, MachineImage, Message, RuleAction, RuleId};
 use qblock_store::{Reservation, SpaceClass};
@@ -1006,20 +1009,43 @@ fn keeps_unmarked_write_below_damaged_version_after_two_restores() {
     });
 }
 
-/// The third member has the unmarked write of page 1. If `is_base_damaged`, its page 0 is damaged, of which
+/// Where the block's previous content is.
+#[derive(Clone, Copy, PartialEq)]
+enum BaseLocation {
+    Head,
+    Snapshot,
+    Parent,
+}
+
+/// The third member has the unmarked write of `pages`. If `is_base_damaged`, its page 0 is damaged, of which
 /// both restored members have an intact copy.
-fn check_unmarked_patch_after_two_restores(is_base_damaged: bool) {
+fn check_unmarked_patch_after_two_restores(
+    pages: Range<u64>,
+    is_base_damaged: bool,
+    base_location: BaseLocation,
+) {
     Cluster::run(create_options(3), async |cluster| {
-        cluster.create_volume(VOLUME, false).await.unwrap();
+        let base_name = if base_location == BaseLocation::Parent { "parent" } else { VOLUME };
+        cluster.create_volume(base_name, false).await.unwrap();
         let [subject, holder, third] = cluster.list_member_names(GROUP_ID);
-        cluster.write(WRITER, VOLUME, TWO_BLOCKS).await.unwrap();
+        let base_value = cluster.write(WRITER, base_name, TWO_BLOCKS).await.unwrap();
+        if base_location != BaseLocation::Head {
+            let command = VolumeCommand::CreateSnapshot { snapshot_name: "base".into() };
+            cluster.administer_volume(base_name, command).await.unwrap();
+        }
+        if base_location == BaseLocation::Parent {
+            let (snapshot_name, clone_name) = ("base".into(), VOLUME.into());
+            let command =
+                VolumeCommand::Clone { snapshot_name, clone_name, is_multi_attach: false };
+            cluster.administer_volume(base_name, command).await.unwrap();
+        }
         cluster.wait_until_healed().await;
         sleep(REPORT_PERIOD).await;
         let images = [&subject, &holder].map(|name| (name, cluster.take_machine_image(name)));
         drop_all_requests::<ReportPosition>(&cluster);
         drop_all_requests::<ForwardPositions>(&cluster);
         drop_all_requests::<Commit>(&cluster);
-        let expected = cluster.write(WRITER, VOLUME, 1..2).await.unwrap();
+        let expected = cluster.write(WRITER, VOLUME, pages).await.unwrap();
         [WRITER, READER].iter().for_each(|name| cluster.kill_process(name));
         if is_base_damaged {
             damage_last_blocks(&cluster, &third);
@@ -1033,21 +1059,32 @@ fn check_unmarked_patch_after_two_restores(is_base_damaged: bool) {
         wait_until_true(|| images.iter().all(|(name, _)| is_voting(&cluster, name))).await;
         cluster.network().add_partition(&[READER], &[&third]);
         cluster.start_process(READER);
-        let values = cluster.read(READER, VOLUME, 1..2).await.unwrap();
-        assert_eq!(values, [expected], "the restored members lack the write");
+        let values = cluster.read(READER, VOLUME, 0..2).await.unwrap();
+        assert_eq!(values, [base_value, expected], "the restored members lack the write");
     });
 }
 
 #[test]
 fn keeps_unmarked_patch_after_two_restores() {
-    check_unmarked_patch_after_two_restores(false);
+    check_unmarked_patch_after_two_restores(1..2, false, BaseLocation::Head);
 }
 
-/// An open bug: see `journal/review-of-0.3.md`.
+#[test]
+fn keeps_unmarked_patch_of_damaged_base_after_two_restores() {
+    check_unmarked_patch_after_two_restores(1..2, true, BaseLocation::Head);
+}
+
+#[test]
+fn keeps_unmarked_write_whose_slot_has_damaged_unchanged_page_after_two_restores() {
+    check_unmarked_patch_after_two_restores(1..16, true, BaseLocation::Head);
+    check_unmarked_patch_after_two_restores(1..2, true, BaseLocation::Snapshot);
+}
+
+/// An open bug: see `journal/bugs/adoption-skips-damaged-write.md`.
 #[test]
 #[should_panic(expected = "the restored members lack the write")]
-fn keeps_unmarked_patch_of_damaged_base_after_two_restores() {
-    check_unmarked_patch_after_two_restores(true);
+fn keeps_unmarked_write_to_clone_with_damaged_unchanged_page_after_two_restores() {
+    check_unmarked_patch_after_two_restores(1..2, true, BaseLocation::Parent);
 }
 
 /// Two restores to before an acknowledged write leave the same bytes, which is a known issue.
@@ -1393,4 +1430,174 @@ fn votes_after_uncertified_votes_only_once_it_has_adopted_from_both_partners() {
         cluster.start_process(&members.subject);
         wait_until_true(|| is_voting(&cluster, &members.subject)).await;
     });
+}
+
+/// Starts the subject more often than its journal lists, without any contact.
+async fn restart_until_first_boot_is_forgotten(cluster: &Rc<Cluster>, name: &str) {
+    let rule_id = cluster.network().add_rule(RuleAction::Drop, {
+        let name = name.to_owned();
+        move |message| message.is_from(&name) || message.is_to(&name)
+    });
+    for _ in 0..300 {
+        cluster.start_process(name);
+        wait_until_true(|| cluster.get_node(name).is_some()).await;
+        cluster.kill_process(name);
+    }
+    cluster.network().remove_rule(rule_id);
+}
+
+#[test]
+fn waits_after_restore_and_more_restarts_than_it_lists() {
+    Cluster::run(create_options(4), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        write_with_two_votes(&cluster, &members).await;
+        cut_all_power(&cluster);
+        cluster.restore_machine(&members.subject, &members.image);
+        restart_until_first_boot_is_forgotten(&cluster, &members.subject).await;
+
+        start_processes_except(&cluster, &[&members.holder, WRITER]);
+
+        assert_node_waits(&cluster, &members.subject).await;
+        cluster.wipe_disk(&members.subject);
+        start_processes_except(&cluster, &[]);
+        cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn votes_after_more_restarts_than_it_lists_once_its_start_is_confirmed() {
+    for is_rebooted in [false, true] {
+        Cluster::run(create_options(3), async |cluster| {
+            let Members { subject, holder, value, .. } = write_first_value(&cluster).await;
+            cluster.kill_process(&subject);
+            if is_rebooted {
+                cluster.reboot_machine(&subject);
+            }
+            restart_until_first_boot_is_forgotten(&cluster, &subject).await;
+
+            cluster.start_process(&subject);
+            if is_rebooted {
+                assert_node_waits(&cluster, &subject).await;
+                cluster.connect_admin().confirm_nodes(slice::from_ref(&subject)).await.unwrap();
+            }
+
+            wait_until_true(|| is_voting(&cluster, &subject)).await;
+            cluster.kill_process(&holder);
+            assert_eq!(read_block(&cluster, READER, 0).await, value);
+        });
+    }
+}
+
+/// Starts all but `stopped_names`, and reads from the subject and the member that has missed `value`.
+async fn assert_subject_waits_or_returns_value(
+    cluster: &Rc<Cluster>,
+    members: &Members,
+    stopped_names: &[&str],
+    value: u64,
+) {
+    start_processes_except(cluster, stopped_names);
+    sleep(OBSERVATION_PERIOD).await;
+    if let Ok(values) = cluster.read(READER, VOLUME, get_first_page(0)).await {
+        assert_eq!(values, [value], "{} has lost the write", members.subject);
+    }
+}
+
+/// An open bug: see `journal/rank-1-review.md`.
+#[test]
+#[should_panic(expected = "has lost the write")]
+fn keeps_write_after_restore_of_member_and_witness() {
+    Cluster::run(create_options(9), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let [restored, stopped, uninformed] = list_witnesses(&cluster, &members.subject);
+        let image = cluster.take_machine_image(&restored);
+        drop_requests::<StorePositions>(&cluster, &uninformed);
+        let value = write_with_two_votes(&cluster, &members).await;
+        cut_all_power(&cluster);
+        cluster.restore_machine(&members.subject, &members.image);
+        cluster.restore_machine(&restored, &image);
+
+        let stopped_names = [&*members.holder, &stopped, WRITER];
+        assert_subject_waits_or_returns_value(&cluster, &members, &stopped_names, value).await;
+    });
+}
+
+/// An open bug: see `journal/rank-1-review.md`.
+#[test]
+#[should_panic(expected = "has lost the write")]
+fn keeps_write_after_operator_has_confirmed_restored_member() {
+    Cluster::run(create_options(3), async |cluster| {
+        let members = write_first_value(&cluster).await;
+        let value = write_with_two_votes(&cluster, &members).await;
+        [&*members.holder, WRITER].iter().for_each(|name| cluster.kill_process(name));
+        cluster.network().remove_faults();
+        cluster.restore_machine(&members.subject, &members.image);
+        let stopped_names = [&*members.holder, WRITER];
+        start_processes_except(&cluster, &stopped_names);
+        assert_node_waits(&cluster, &members.subject).await;
+
+        cluster.connect_admin().confirm_nodes(slice::from_ref(&members.subject)).await.unwrap();
+
+        assert_subject_waits_or_returns_value(&cluster, &members, &stopped_names, value).await;
+    });
+}
+
+/// An open bug: see `journal/confirming-a-start.md`.
+#[test]
+#[should_panic(expected = "promise 1 or 5")]
+fn keeps_write_of_last_second_after_two_restores_while_third_member_is_silent() {
+    Cluster::run(create_options(9), async |cluster| {
+        let members = restore_two_members(&cluster, true).await;
+        cluster.kill_process(&members.third);
+
+        let stopped_names = [&*members.third, WRITER];
+        assert_subject_waits_or_returns_value(&cluster, &members, &stopped_names, members.value)
+            .await;
+    });
+}
+
+/// Gives the restored subject another page under valid checksums of 0.2.0, while the other copies are unreadable.
+fn check_join_beside_outdated_legacy_copy(node_count: usize) {
+    Cluster::run(create_options(node_count), async |cluster| {
+        let Members { subject, holder, third, .. } = write_first_value(&cluster).await;
+        let node = cluster.get_node(&subject).unwrap();
+        let ((key, state), store) = (node.list_entries(GROUP_ID)[0], node.store());
+        let data = vec![7; PAGE_BYTES];
+        let checksums = [compute_legacy_checksum(key, 0, &data)][..].into();
+        let outdated = Pages::from_parts(PageMask::from_index(0), checksums, data.into()).unwrap();
+        let reservation = &mut store.reserve(SpaceClass::Overwrite, 1).await.unwrap();
+        store.replace_state(key, BlockState::UNWRITTEN, None, reservation).unwrap();
+        store.replace_state(key, state, Some(&outdated), reservation).unwrap();
+        write_block(&cluster, 1).await;
+        sleep(REPORT_PERIOD).await;
+        let image = cluster.take_machine_image(&subject);
+        write_block(&cluster, 1).await;
+        sleep(REPORT_PERIOD).await;
+        let set_reads_failing = |is_failing| {
+            [&holder, &third].iter().for_each(|name| cluster.set_reads_failing(name, is_failing));
+        };
+        set_reads_failing(true);
+
+        cluster.restore_machine(&subject, &image);
+        cluster.start_process(&subject);
+        wait_for_detection(&cluster, &subject).await;
+        sleep(OBSERVATION_PERIOD * 6).await;
+        set_reads_failing(false);
+
+        cluster.wait_until_healed().await;
+        for name in cluster.list_member_names(GROUP_ID) {
+            let node = cluster.get_node(&name).unwrap();
+            let block = node.store().read_block_uncached(key, state.record.version).await.unwrap();
+            assert_ne!(block, outdated, "name={name}");
+        }
+    });
+}
+
+#[test]
+fn delays_rejoin_with_legacy_copy_that_no_member_can_verify() {
+    check_join_beside_outdated_legacy_copy(3);
+}
+
+#[test]
+fn delays_replacement_from_legacy_copy_that_no_member_can_verify() {
+    check_join_beside_outdated_legacy_copy(9);
 }

@@ -79,7 +79,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
     change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
-    change: ListDifferentEntries, VoteOnAborts;
+    change: ListDifferentEntries, VoteOnAborts, ReadPartialCopy;
     position: StorePositions, ReportPosition, ConfirmStart, FetchPosition;
     position: StoreOnLeader, RecordPosition, CheckReboot, StoreOnWitnesses, ForwardPositions;
     relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;

@@ -4,12 +4,14 @@
 //! A mutation takes a slot from its `reservation` only if it stores a whole block. A new key
 //! takes any free row, so the caller checks [`Store::count_spare_rows`] unless a partner holds it.
 
+use qblock_protocol::message::change::{PartialCopy, RemainingPages};
 use qblock_protocol::{
-    AttachEpoch, Ballot, BlockKey, BlockState, Content, PageMask, Pages, Record, Version,
+    AttachEpoch, Ballot, BlockKey, BlockState, Content, PAGES_PER_BLOCK, PageMask, Pages, Record,
+    Version,
 };
 
 use crate::format::PendingPayload;
-use crate::state::ReadMode;
+use crate::state::{ReadMode, ReadStep};
 use crate::{LogSequence, ReadError, Reservation, Store, WriteError, WrittenBlocks};
 
 /// What [`Store::accept_as`] records about a version.
@@ -208,6 +210,31 @@ impl Store {
         selection: PageMask,
     ) -> Result<Pages, ReadError> {
         self.engine.read_pages(key, version, selection, ReadMode::Foreground).await
+    }
+
+    /// Returns the intact pages of `version`, or `None` if it has no payload or its checksums are unreadable.
+    pub async fn read_partial_copy(&self, key: BlockKey, version: Version) -> Option<PartialCopy> {
+        let entry = self.engine.state().index.get_entry(key)?;
+        let pending = entry.pending.iter().find(|pending| pending.record.version == version);
+        if let Some(PendingPayload::Patch { base_version, changed, pages }) =
+            pending.map(|pending| pending.payload.clone())
+        {
+            let remainder = RemainingPages::Base(base_version);
+            return Some(PartialCopy { known: changed, pages, remainder });
+        }
+        let (mut known, mut pages, mut checksums) =
+            (PageMask::EMPTY, Pages::default(), [0; PAGES_PER_BLOCK]);
+        for (page_index, checksum) in checksums.iter_mut().enumerate() {
+            let (mask, mode) = (PageMask::from_index(page_index), ReadMode::Background);
+            if let Ok(page) = self.engine.read_pages(key, version, mask, mode).await {
+                (known, pages) = (known | mask, pages.apply_patch(mask, &page));
+                continue;
+            }
+            let step = self.engine.update_state(|state| state.plan_read(key, version, mask, mode));
+            let Ok(ReadStep::ReadSlot(plan)) = step else { return None };
+            *checksum = plan.checksums.values[page_index];
+        }
+        Some(PartialCopy { known, pages, remainder: RemainingPages::Checksums(checksums) })
     }
 
     /// Reads and verifies a whole block without using the payload cache or renewing the copy. For

@@ -89,6 +89,28 @@ fn keeps_write_that_restored_voter_accepts_below_its_lost_promise() {
     });
 }
 
+/// An open bug; see `journal/rank-1-review.md`.
+#[test]
+#[should_panic(expected = "the read is undone")]
+fn keeps_result_of_read_without_witnesses_after_restore_of_voter() {
+    run_fixture(async |fixture @ Fixture { cluster, third, .. }| {
+        let reader = open_as(cluster, "second", "disk").await;
+        assert_content(&reader, 0, &generate_data(1, BLOCK)).await;
+        fixture.stop_background_resolution();
+        let data = generate_data(2, BLOCK);
+        let rule_id = fixture.limit_position_holders([&fixture.voters[0], third]);
+        fixture.abandon_write(std::slice::from_ref(third)).await;
+
+        fixture.read_and_restore_voter(assert_content(&reader, 0, &data)).await;
+
+        cluster.network().remove_rule(rule_id);
+        let volume = open_as(cluster, "third", "disk").await;
+        if let Ok(content) = volume.read_bytes(0, BLOCK as usize).await {
+            assert!(content == data, "the read is undone");
+        }
+    });
+}
+
 /// An open bug; see `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "the write waits for the witness file")]

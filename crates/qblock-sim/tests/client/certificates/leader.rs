@@ -15,7 +15,7 @@ use crate::support::{
 impl Fixture<'_> {
     /// Keeps every position from all nodes but `holders`. Heartbeats continue, so the leader replaces
     /// no witness.
-    fn limit_position_holders(&self, holders: [&str; 2]) -> RuleId {
+    pub(super) fn limit_position_holders(&self, holders: [&str; 2]) -> RuleId {
         let holders = holders.map(str::to_owned);
         self.cluster.network().add_rule(RuleAction::Drop, move |message| {
             // The reply to a report carries its sender's position too.
