@@ -11,8 +11,7 @@ A dead gateway's write appeared after a read by a gateway that had only been pau
 | The reader counted its own pause as the leader's silence, and skipped the check of the holder | `leader_contact.rs` detects a pause and restarts the silence. The first read after it fetches the catalog |
 | The cached entry had no holder, and the read continued after the nodes had supplied one | A read that reveals an unchecked holder is repeated after the check |
 
-By reading, one case remains, and was not reproduced: the holder attaches, sends its first write to one member and dies, all before the reader's poll and both other members
-have learned of the attachment. That takes up to 1 s. Closing it needs a call to the leader for every read of a volume without a holder.
+A holder that dies during its first write, before the reader's poll and both other members have learned of the attachment, was [fixed later](reader-misses-holder.md).
 
 ## Cost
 

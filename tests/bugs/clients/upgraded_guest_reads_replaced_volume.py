@@ -5,6 +5,7 @@ the name is reused.
 Expected (nbd.md): the old guest cannot read the new volume, also after a gateway restart, and a new guest can after an unlock.
 --control: the old guest reads directly after the upgrade.
 --early: the deletion precedes the upgrade, so nothing records the old guest. Its writes must be refused until the unlock.
+With --read, so must its reads.
 --snapshot: the client reads a snapshot, whose name is reused. --tcp: the old guest uses TCP.
 """
 
@@ -76,7 +77,8 @@ def test_upgrade():
             client.check_command("read -P 1 0 4k")
         if "--early" not in sys.argv:
             replace_target(cluster)
-        stale_command = "write -P 0xee 0 4k" if "--early" in sys.argv else "read -P 0 0 4k"
+        is_write = "--early" in sys.argv and "--read" not in sys.argv
+        stale_command = "write -P 0xee 0 4k" if is_write else "read -P 0 0 4k"
         for restart_count in range(2):
             if cluster.run_stale_command(0, client, stale_command) is None:
                 return True, f"{stale_command=} has reached the other target, with {restart_count=}"
