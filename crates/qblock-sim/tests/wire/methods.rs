@@ -69,14 +69,13 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, ReportClaims, AttachWriter, PollSession,
         Detach, RenewAttachment, DeclineRelease, FenceSilentHolder, ReportConnections, RenewSession,
-        PrepareRebuild, RestoreState, RemoveController, BeginRebuild, DeferSeal,
-        ReportLostConnections;
+        PrepareRebuild, RestoreState, RemoveController, BeginRebuild, DeferSeal;
     upgrade: GetUpgradeStatus, FinalizeUpgrade;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
-    floor: ListVolumeEntries, ListFloors;
     rows: GrantRows, RequestRows, CountFreeRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode,
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
+    floor: ListVolumeEntries, ListFloors;
     change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     change: ListDifferentEntries, VoteOnAborts, ReadPartialCopy;
@@ -90,5 +89,5 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     session: FencePredecessor;
     control: AdministerWithOptions, RecordAction, DelegatePush, DelegateFence, DelegateAnnouncementCheck;
     control: DelegateFenceOffer;
-    control: AdministerMirror;
+    control: AdministerMirror, ReportLostConnections;
 };
