@@ -73,7 +73,7 @@ The rest of the latency is not removed. An old node's profile is flat: encoding 
 ## Open bug: uneven bytes at a low fill
 
 The simulator's growth from 3 to 9 nodes with seed 0 and 150 blocks misses the 20% target. It passed at 8950e675 with the same planner and different message timing.
-`growth::balances_slots_at_low_fill_under_load` is the expected failure. The state below is unchanged after a further 180 s of virtual time without load.
+Few schedules end in such a state, so the expected failure, `growth::balances_slots_at_low_fill`, writes it directly. The state below is unchanged after a further 180 s of virtual time without load.
 
 | Count | Per node | Mean | Maximum, relative to the mean |
 | --- | --- | --- | --- |

@@ -1,10 +1,11 @@
 //! Nodes are added to a cluster that serves writes and has faults.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
-use qblock_protocol::{BLOCK_BYTES, BLOCKS_PER_STRIPE};
+use qblock_protocol::{BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, LayerId};
 use qblock_sim::{Cluster, ClusterOptions, wait_until};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -136,13 +137,41 @@ fn balances_groups_at_low_fill_under_load_without_stalling_writes() {
     Cluster::run(create_options(0), async |cluster| check_growth_under_load(&cluster, 150).await);
 }
 
+/// Writes 150 blocks, of which node-0 stores 64. The others spread evenly over the other nodes.
+async fn write_uneven_blocks(cluster: &Cluster) {
+    let volume_id = cluster.borrow_state().find_volume(VOLUME).unwrap().volume_id;
+    let list_member_names = |index| {
+        let block_index = BlockIndex::new(get_block_index(index) as u32);
+        let key = BlockKey { volume_id, block_index, layer_id: LayerId::ZERO };
+        cluster.list_member_names(cluster.compute_group_id(key))
+    };
+    let (mut indexes, mut slot_counts) = (0.., BTreeMap::<String, u32>::new());
+    for written_count in 0..150 {
+        let has_first_node = |&index: &u64| list_member_names(index).contains(&"node-0".into());
+        let candidates = indexes.by_ref().filter(|it| has_first_node(it) == (written_count < 64));
+        let count_slots = |&index: &u64| -> u32 {
+            list_member_names(index).iter().filter_map(|name| slot_counts.get(name)).sum()
+        };
+        let index = candidates.take(64).min_by_key(count_slots).unwrap();
+        write_block(cluster, get_block_index(index)).await;
+        for name in list_member_names(index) {
+            *slot_counts.entry(name).or_default() += 1;
+        }
+    }
+}
+
 /// An open bug: see `journal/growth.md`. The planner stops with 64 slots on one node and a mean of
 /// 50, because the group counts and the fills are both within their margins.
 #[test]
 #[should_panic(expected = "slot counts are not within 20% of the mean")]
-fn balances_slots_at_low_fill_under_load() {
+fn balances_slots_at_low_fill() {
     Cluster::run(create_options(0), async |cluster| {
-        check_growth_under_load(&cluster, 150).await;
+        fill_and_grow_cluster(&cluster, 0).await;
+        wait_until_groups_stay(&cluster).await;
+
+        write_uneven_blocks(&cluster).await;
+        wait_until_groups_stay(&cluster).await;
+
         check_slot_counts(&cluster).expect("slot counts are not within 20% of the mean");
     });
 }
