@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_client::admin::RebuildOptions;
+use qblock_node::NodeConfig;
 use qblock_protocol::message::block::Commit;
 use qblock_protocol::message::change::{DecisionBallot, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, NodeCommand};
@@ -380,40 +381,48 @@ fn keeps_activation_after_restore_of_leaving_member_and_removal_of_other_holders
 /// Neither other member of the old replica set has a later position than the image (R9).
 #[test]
 fn keeps_write_of_voter_and_joining_node_after_restore_of_voter_to_undecided_change() {
-    run_fixture(async |fixture @ Fixture { cluster, volume, voters, third, .. }| {
-        let (network, reader) = (cluster.network(), open_as(cluster, "second", "disk").await);
-        let (limit_id, changing) = fixture.begin_limited_change(Message::is_activation).await;
-        let (restored_name, joining_name) = (&voters[1], fixture.get_joining_name(changing));
-        let activated = fixture.wait_for_outcome(&joining_name, changing);
-        cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
-        let proposals_id = network.add_rule(RuleAction::Drop, move |message| {
-            message.is_request::<VoteOnChanges>() && !message.is_from(&joining_name)
-        });
-        let push_id = fixture.add_rule::<PushState>(RuleAction::Hold);
-        let voter_partition_id = fixture.isolate_processes(&[&voters[0]]);
-        network.remove_rule(limit_id);
-        assert_ne!(activated.await.members, changing.members);
-        assert_eq!(fixture.get_group(restored_name), changing);
-        let image = cluster.take_machine_image(restored_name);
-        let leaving_partition_id = fixture.isolate_processes(&[third]);
-        network.remove_rule(push_id);
-        let data = write_data(volume, 0, BLOCK, 2).await;
+    // The members' proposals are dropped, so the joining node must propose before their timers expire.
+    let configure_node = |config: &mut NodeConfig, _: &mut SmallRng| {
+        config.membership.change_timeout = 2 * config.membership.reply_timeout;
+    };
+    run_configured_fixture(
+        configure_node,
+        async |fixture @ Fixture { cluster, volume, voters, third, .. }| {
+            let (network, reader) = (cluster.network(), open_as(cluster, "second", "disk").await);
+            let (limit_id, changing) = fixture.begin_limited_change(Message::is_activation).await;
+            let (restored_name, joining_name) = (&voters[1], fixture.get_joining_name(changing));
+            let activated = fixture.wait_for_outcome(&joining_name, changing);
+            cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+            let proposals_id = network.add_rule(RuleAction::Drop, move |message| {
+                message.is_request::<VoteOnChanges>() && !message.is_from(&joining_name)
+            });
+            let push_id = fixture.add_rule::<PushState>(RuleAction::Hold);
+            let voter_partition_id = fixture.isolate_processes(&[&voters[0]]);
+            network.remove_rule(limit_id);
+            assert_ne!(activated.await.members, changing.members);
+            assert_eq!(fixture.get_group(restored_name), changing);
+            let image = cluster.take_machine_image(restored_name);
+            let leaving_partition_id = fixture.isolate_processes(&[third]);
+            network.remove_rule(push_id);
+            let data = write_data(volume, 0, BLOCK, 2).await;
 
-        cluster.restore_machine(restored_name, &image);
-        let partition_id = fixture.isolate_processes(&[&voters[0], restored_name, third, "second"]);
-        network.remove_rule(voter_partition_id);
-        network.remove_rule(leaving_partition_id);
-        cluster.start_process(restored_name);
+            cluster.restore_machine(restored_name, &image);
+            let partition_id =
+                fixture.isolate_processes(&[&voters[0], restored_name, third, "second"]);
+            network.remove_rule(voter_partition_id);
+            network.remove_rule(leaving_partition_id);
+            cluster.start_process(restored_name);
 
-        let mut read = pin!(assert_content(&reader, 0, &data));
-        assert!(timeout(OBSERVATION_PERIOD, read.as_mut()).await.is_err());
-        assert_eq!(fixture.get_group(restored_name), changing);
-        network.remove_rule(proposals_id);
-        assert!(timeout(OBSERVATION_PERIOD, read.as_mut()).await.is_err());
-        assert_ne!(fixture.get_group(restored_name).members, changing.members);
-        network.remove_rule(partition_id);
-        read.await;
-    });
+            let mut read = pin!(assert_content(&reader, 0, &data));
+            assert!(timeout(OBSERVATION_PERIOD, read.as_mut()).await.is_err());
+            assert_eq!(fixture.get_group(restored_name), changing);
+            network.remove_rule(proposals_id);
+            assert!(timeout(OBSERVATION_PERIOD, read.as_mut()).await.is_err());
+            assert_ne!(fixture.get_group(restored_name).members, changing.members);
+            network.remove_rule(partition_id);
+            read.await;
+        },
+    );
 }
 
 /// After the promises, random subsets of the four nodes are cut off from everything else, and one member is
