@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{spawn_blocking, spawn_local, yield_now};
 use tokio::time::Instant;
 
+use super::delayed_ack::DelayedAck;
 use super::handshake::describe_error;
 use super::poller::{HintPredictor, PollReason, Poller, is_polling_for_client};
 use super::receive_queue::ReceiveQueue;
@@ -61,7 +62,7 @@ pub(super) struct LocalLink {
 
 /// A link that has nothing to send and belongs to no thread.
 pub(super) struct DetachedLink {
-    socket: net::TcpStream,
+    pub socket: net::TcpStream,
     encrypter: RecordEncrypter,
     decrypter: RecordDecrypter,
     partial_record: Box<[u8]>,
@@ -73,6 +74,7 @@ struct LinkState {
     receive_queue: ReceiveQueue,
     /// Set after a read that filled the buffer, so that a large frame delays no other link.
     must_yield: bool,
+    delayed_ack: DelayedAck,
     /// `None` while [`send_backlog`] runs, and once the socket is closed.
     writer: Option<TlsWriter>,
     send_queue: SendQueue,
@@ -224,6 +226,7 @@ impl LocalLink {
             reader: TlsReader::new(read_half, decrypter, partial_record),
             receive_queue,
             must_yield: false,
+            delayed_ack: DelayedAck::default(),
             writer: Some(TlsWriter::new(write_half, encrypter)),
             send_queue: SendQueue::default(),
             is_scheduled: false,
@@ -268,6 +271,7 @@ impl LocalLink {
         loop {
             while let Some(frame) = state.receive_queue.pop_frame() {
                 self.resources.record_frame(frame.kind);
+                state.delayed_ack.record_frame(frame.kind);
                 if frame.kind != FrameKind::PollHint {
                     return Poll::Ready(Ok(frame));
                 }
@@ -280,9 +284,13 @@ impl LocalLink {
                 ready!(pin!(yield_now()).poll(context));
             }
             let decode_frames = |plaintext: &[u8]| state.receive_queue.decode_plaintext(plaintext);
-            match ready!(state.reader.poll_plaintext(context, decode_frames)) {
-                Ok(is_buffer_full) => state.must_yield = is_buffer_full,
-                Err(error) => state.record_error(&error),
+            match state.reader.poll_plaintext(context, decode_frames) {
+                Poll::Ready(Ok(is_buffer_full)) => state.must_yield = is_buffer_full,
+                Poll::Ready(Err(error)) => state.record_error(&error),
+                Poll::Pending => {
+                    state.delayed_ack.flush_after_notification(state.reader.socket.as_ref());
+                    return Poll::Pending;
+                }
             }
             self.resources.poller.set_poll_duration(self.resources.poll_duration);
         }

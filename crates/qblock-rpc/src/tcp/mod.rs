@@ -1,6 +1,7 @@
 //! The production network: TCP with mutual TLS.
 
 mod cipher;
+mod delayed_ack;
 mod handshake;
 mod link;
 mod link_channel;

@@ -194,6 +194,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::future::join;
+    use socket2::SockRef;
     use tokio::net::TcpListener;
     use tokio::task::{LocalSet, yield_now};
     use tokio::time::timeout;
@@ -284,6 +285,26 @@ mod tests {
         run_with_links(async |links| {
             assert!(exchange_frames(&links, 1).await >= 10);
             exchange_frames(&links, 8).await;
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn keeps_delaying_acks_after_notification_without_reply() {
+        run_with_links(async |[client, server]| {
+            let receive_frame = || poll_fn(|context| server.poll_receive(context));
+            client.send(Frame { kind: FrameKind::Notification, ..create_frame(0) });
+            receive_frame().await.unwrap();
+
+            // The kernel's delay of an ACK ends meanwhile.
+            assert!(timeout(Duration::from_millis(250), receive_frame()).await.is_err());
+
+            let Location::Local(link) =
+                server.location.replace(Location::Remote(Default::default()))
+            else {
+                panic!("the link has moved");
+            };
+            assert!(!SockRef::from(&link.detach().unwrap().socket).tcp_quickack().unwrap());
         })
         .await;
     }
