@@ -4,6 +4,9 @@
 //! neither process. In a large cluster that request can take hundreds of milliseconds to come. The
 //! marks wait the longer, the less space they free on the node. See `journal/request-path.md`.
 //!
+//! Marks that no request is likely to follow are sent directly after the write's last reply, and share
+//! the packet of its TCP ACK. See `journal/packets-per-request.md`.
+//!
 //! The positions of the other members' votes are sent in the same packet (R9).
 
 use std::rc::Rc;
@@ -16,7 +19,7 @@ use qblock_protocol::message::session::Witness;
 use qblock_protocol::timeouts::{
     PENDING_TIMEOUT, POSITION_FORWARDING_TIMEOUT, SILENT_MEMBER_TIMEOUT, is_ascending,
 };
-use qblock_protocol::{NodeId, REPLICA_COUNT};
+use qblock_protocol::{NodeId, REPLICA_COUNT, guard};
 use rustc_hash::FxHashMap;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep_until};
@@ -151,8 +154,30 @@ impl Cluster {
         }
     }
 
-    /// Sends the queued marks of one node now.
+    /// Sends the queued marks of one node now, unless a request is likely to follow before their
+    /// deadline. Call it directly after a reply on `connection`.
+    pub fn send_marks_without_request(&self, connection: &NodeConnection) {
+        let deadline = (self.commits.borrow().batches.get(&connection.node_id()))
+            .map(|batch| batch.get_deadline(self.config.commit_delay));
+        let interval = connection.request_interval().get();
+        if deadline.is_some_and(|time| !interval.is_request_likely_within(time - Instant::now()))
+            && guard!("marks.sent-without-request")
+        {
+            self.send_batch(connection);
+            let queue = &mut *self.commits.borrow_mut();
+            if let Some((_, task)) = queue.timer.take_if(|_| queue.batches.is_empty()) {
+                task.abort();
+            }
+        }
+    }
+
+    /// Sends the queued marks of one node now. Call it before each vote request on `connection`.
     pub(crate) fn send_node_marks(&self, connection: &NodeConnection) {
+        connection.request_interval().update(|interval| interval.add_request(Instant::now()));
+        self.send_batch(connection);
+    }
+
+    fn send_batch(&self, connection: &NodeConnection) {
         if connection.is_ready()
             && let Some(batch) = self.commits.borrow_mut().batches.remove(&connection.node_id())
         {

@@ -26,6 +26,7 @@ mod refresh;
 mod relay;
 mod removed_nodes;
 mod replica_lag;
+mod request_interval;
 mod resolve;
 mod slow_history;
 mod successor;

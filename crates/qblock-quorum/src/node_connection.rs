@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::CallError;
 use crate::replica_lag::LagReporter;
+use crate::request_interval::RequestInterval;
 
 /// Calls beyond this count fail while the handshake is unfinished, as it is with a paused node.
 const MAX_CALLS_DURING_HANDSHAKE: usize = 1024;
@@ -28,6 +29,7 @@ struct Shared {
     handshake_ended: Notify,
     pending_call_count: Cell<usize>,
     lag_reporter: RefCell<LagReporter>,
+    request_interval: Cell<RequestInterval>,
     /// Held during a `PushSignedState`.
     push_lock: Mutex<()>,
 }
@@ -59,6 +61,7 @@ impl NodeConnection {
             handshake_ended: Notify::new(),
             pending_call_count: Cell::new(0),
             lag_reporter: RefCell::default(),
+            request_interval: Cell::default(),
             push_lock: Mutex::default(),
         }))
     }
@@ -78,6 +81,10 @@ impl NodeConnection {
 
     pub(crate) fn lag_reporter(&self) -> &RefCell<LagReporter> {
         &self.0.lag_reporter
+    }
+
+    pub(crate) fn request_interval(&self) -> &Cell<RequestInterval> {
+        &self.0.request_interval
     }
 
     pub(crate) fn push_lock(&self) -> &Mutex<()> {

@@ -40,6 +40,9 @@ impl VolumeState {
             round.confirm_bases();
             round.settle_late_voters();
             round.forward_positions();
+            for connection in round.voters.iter().filter_map(|voter| voter.connection.as_ref()) {
+                self.context.cluster.send_marks_without_request(connection);
+            }
             self.pending_replicas.end_operation(pending_id);
         }
     }

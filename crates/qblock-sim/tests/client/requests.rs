@@ -147,3 +147,23 @@ fn sends_commit_marks_of_small_write_with_next_request_or_after_half_a_second() 
         assert_eq!(count_commits_after(100).await, 9);
     });
 }
+
+#[test]
+fn sends_commit_marks_directly_after_replies_only_while_requests_are_rare() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        let commits = record_requests::<Commit>(cluster);
+        let count_delayed_commits = async |interval_ms| {
+            for seed in 0..20 {
+                sleep(Duration::from_millis(interval_ms)).await;
+                write_data(&volume, 0, PAGE, seed).await;
+            }
+            let earlier_count = commits.borrow().len();
+            sleep(Duration::from_millis(500)).await;
+            commits.borrow().len() - earlier_count
+        };
+
+        assert_eq!(count_delayed_commits(3000).await, 0);
+        assert_eq!(count_delayed_commits(300).await, 3);
+    });
+}
