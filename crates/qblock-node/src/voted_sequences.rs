@@ -25,7 +25,7 @@ pub(crate) enum VoteScope {
     Witnesses,
     Partner(NodeId),
     Group(GroupId),
-    /// Like `Group`, but the writer may forward the positions.
+    /// Like `Group`, for an accept or its stage. The writer may forward the positions.
     Accept(GroupId, AcceptId),
     AllPartners,
 }

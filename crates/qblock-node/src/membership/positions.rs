@@ -3,7 +3,7 @@
 use futures::future::join;
 use qblock_protocol::guard;
 use qblock_protocol::message::position::{
-    ForwardPositions, PositionReceipt, ReportPosition, StorePositions, StoredPosition,
+    AcceptId, ForwardPositions, PositionReceipt, ReportPosition, StorePositions, StoredPosition,
     is_position_lost,
 };
 use qblock_protocol::message::session::{LogPosition, Witness};
@@ -77,14 +77,27 @@ pub(super) async fn handle_forward_positions(
     replica: &Replica,
     ForwardPositions { history_id, accept_ids, positions }: ForwardPositions,
 ) {
+    if !replica.cluster.state().is_other_history(history_id) {
+        defer_positions(replica, &accept_ids, &positions);
+    }
+}
+
+/// Leaves `positions` to [`store_forwarded_positions`]. Returns `false`, and changes nothing, unless
+/// this node has compared all their boots.
+pub(super) fn defer_positions(
+    replica: &Replica,
+    accept_ids: &[AcceptId],
+    positions: &[Witness],
+) -> bool {
     let metadata = replica.journal.metadata();
-    let is_compared = |witness: &Witness| {
+    let is_compared = positions.iter().all(|witness| {
         let stored = metadata.positions.get(&witness.member.node_id);
         stored.is_some_and(|stored| is_same_boot(stored.witness, *witness))
-    };
-    if !replica.cluster.state().is_other_history(history_id) && positions.iter().all(is_compared) {
-        replica.log.voted_sequences().record_forwarding(&accept_ids, &positions);
+    });
+    if is_compared {
+        replica.log.voted_sequences().record_forwarding(accept_ids, positions);
     }
+    is_compared
 }
 
 pub(super) fn store_forwarded_positions(replica: &Replica) {

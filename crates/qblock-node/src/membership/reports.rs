@@ -18,12 +18,23 @@ use tokio::time::{Instant, sleep};
 use super::adoption::{adopt_entries, record_counted_partner};
 use super::confirmation::update_confirmation;
 use super::identity::check_witness;
-use super::positions::{create_report, is_same_boot, store_forwarded_positions, store_report};
+use super::positions::{
+    create_report, defer_positions, is_same_boot, store_forwarded_positions, store_report,
+};
 use super::removal::abstain_if_removed;
 use super::retry_on_timeout;
 use crate::identity::IdentityEvent;
 use crate::partners::list_partners;
 use crate::replica::Replica;
+
+/// When a node journals the holder's own position, which the receipt of a report contains.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReceiptStorage {
+    Immediate,
+    /// With the forwarded positions, which saves a sync. The holder itself reports the position of
+    /// each vote that concerns this node. Another boot is journaled at once.
+    Deferred,
+}
 
 /// Compares the log with every reachable holder, and from then on keeps all holders current. It
 /// calls nobody before `probe_passed` has ruled out a duplicate.
@@ -68,9 +79,13 @@ pub(crate) async fn run_position_reports(
                 stored_sequence < Some(min_sequence) || missing_ids.contains(&holder.node_id);
             if is_due && called_ids.insert(holder.node_id) {
                 let is_missing = missing_ids.remove(&holder.node_id);
+                let storage = match is_missing || stored_sequence.is_none() {
+                    true => ReceiptStorage::Immediate,
+                    false => ReceiptStorage::Deferred,
+                };
                 calls.push(async move {
-                    let has_failed = report_position(replica, holder.node_id).await.is_none();
-                    (holder.node_id, is_missing && has_failed)
+                    let result = exchange_positions(replica, holder.node_id, storage).await;
+                    (holder.node_id, is_missing && result.is_none())
                 });
             }
         }
@@ -144,6 +159,14 @@ fn get_witness_revision(replica: &Replica, holder_id: NodeId) -> Option<Revision
 /// Returns the member that has compared this boot and synced the log's present end. This node has
 /// then journaled that member's position too, unless it holds evidence against its boot.
 pub(crate) async fn report_position(replica: &Replica, holder_id: NodeId) -> Option<Member> {
+    exchange_positions(replica, holder_id, ReceiptStorage::Immediate).await
+}
+
+async fn exchange_positions(
+    replica: &Replica,
+    holder_id: NodeId,
+    storage: ReceiptStorage,
+) -> Option<Member> {
     let witness_revision = get_witness_revision(replica, holder_id);
     if witness_revision.is_some() {
         // No later start then votes under an earlier list.
@@ -162,8 +185,12 @@ pub(crate) async fn report_position(replica: &Replica, holder_id: NodeId) -> Opt
     if !is_member() || !is_stored || holder.node_id != holder_id {
         return None;
     }
+    let is_deferred = storage == ReceiptStorage::Deferred
+        && guard!("marks.receipt-is-deferred")
+        && defer_positions(replica, &[], &[report.witness]);
     // A holder that was rolled back can have records that its partners have since purged.
-    let is_holder_intact = is_same_boot(store_report(replica, &report).witness, report.witness);
+    let is_holder_intact =
+        is_deferred || is_same_boot(store_report(replica, &report).witness, report.witness);
     if is_holder_intact || !guard!("R9.adoption-from-compared-partner") {
         adopt_entries(replica, report.witness).await.ok()?;
     }

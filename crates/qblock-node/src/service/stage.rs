@@ -10,6 +10,7 @@ use qblock_protocol::message::block::{
     Release, ReleaseExpiredSlots, RowDemand, Shortage, SlotDemand, Stage, UpdateCredits, VoteError,
     VoteHeader, VoteResult, WriteReply,
 };
+use qblock_protocol::message::position::AcceptId;
 use qblock_protocol::timeouts::{FAILING_WRITE_AGE, FULL_SPACE_TIMEOUT};
 use qblock_protocol::{
     BLOCKS_PER_STRIPE, BlockKey, Content, REPLICA_COUNT, Role, VolumeEntry, guard,
@@ -114,7 +115,12 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     let drops = acceptor.store.get_counters().drops;
     let freed_slot_total = drops.superseded + drops.unreachable_layer;
     let reply = WriteReply { credits, results, is_persisted_only: false, freed_slot_total };
-    let scope = VoteScope::Group(header.group_id);
+    // The positions of the accepts that follow cover this vote too.
+    let scope = guard!(
+        "marks.forwarding-covers-stage",
+        VoteScope::Accept(header.group_id, AcceptId::new(header, &proposals[0])),
+        else VoteScope::Group(header.group_id)
+    );
     Ok(acceptor.voter.cast_vote(LogSequence::default(), scope, reply).await)
 }
 

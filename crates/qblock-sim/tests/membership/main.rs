@@ -11,6 +11,7 @@ mod full_table;
 mod growth;
 mod limited_space;
 mod planner;
+mod position_costs;
 mod priority;
 mod purge;
 mod rejoin;
