@@ -57,7 +57,8 @@ difference. Measured: no comparison in 60 idle seconds. Both sides wait for dura
 send a digest; otherwise a crash could undo an equality that the partner remembers.
 
 While a node drops a deleted volume, all its buckets differ from those of a partner that has
-finished. Comparisons are therefore ignored until both are done.
+finished. Comparisons were therefore ignored until both were done, which
+[starved repair](bugs/deletions-starve-repair.md). They are now postponed by one round at most.
 
 ## Order and pace
 

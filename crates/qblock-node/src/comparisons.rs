@@ -22,6 +22,10 @@ impl Comparisons {
         header: GroupHeader,
         equal_digest: Option<u64>,
     ) {
+        // A group that has no entry here and no result is not due, so it needs no record.
+        if equal_digest == Some(0) && !self.groups.contains_key(&header.group_id) {
+            return;
+        }
         let outcomes = self.groups.entry(header.group_id).or_default();
         outcomes.retain(|(node_id, _)| *node_id != partner_id);
         outcomes.push((partner_id, equal_digest.map(|digest| (header.group_epoch, digest))));

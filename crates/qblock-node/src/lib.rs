@@ -4,6 +4,7 @@
 //! connects them, all on one thread.
 
 mod activity;
+mod batches;
 mod changes;
 mod checked_revisions;
 mod cluster_restore;

@@ -18,6 +18,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use super::{BatchPacer, DROP_BATCH_SIZE};
+use crate::batches::split_by_group_size;
 use crate::entries::LISTING_PAGE_SIZE;
 use crate::journal::Change;
 use crate::member_health::{MemberHealth, get_member_health};
@@ -77,39 +78,39 @@ fn needs_check(replica: &Replica, group_id: GroupId) -> bool {
 /// Returns the groups that need another check.
 async fn check_surplus_copies(replica: &Replica) -> Vec<GroupId> {
     let (store, mut failed_ids) = (&replica.store, Vec::new());
-    for group_id in store.list_group_ids() {
-        let group = replica.cluster.state().get_group(group_id).copied();
-        let is_member = (group.iter().flat_map(|group| group.members))
-            .any(|member| replica.identity.is_own_node(member.node_id));
-        if !needs_check(replica, group_id) {
-            continue;
-        }
-        if is_member {
-            // A disk that was rolled back has not taken part in the purges.
-            if !group.is_some_and(|group| replica.identity.is_trusted_member(&group.members)) {
-                failed_ids.push(group_id);
-            }
-            continue;
-        }
-        let mut after = None;
-        while let entries = store.list_entries(&Scope::Group(group_id), after, LISTING_PAGE_SIZE)
-            && let Some(&(last_key, _)) = entries.last()
-        {
-            after = Some(last_key);
-            let copies = (entries.iter())
-                .filter(|(_, state)| state.record.kind == RecordKind::Payload)
-                .filter_map(|&(key, _)| store.select_entry(key));
-            // The copies of a join become surplus if it fails.
-            if !store.is_group_surplus(group_id)
-                || drop_discarded_copies(replica, group_id, &Vec::from_iter(copies)).await.is_none()
-            {
-                failed_ids.push(group_id);
-                break;
-            }
-            yield_now().await;
-        }
+    let mut group_ids = store.list_group_ids();
+    group_ids.retain(|&group_id| needs_check(replica, group_id));
+    for group_ids in split_by_group_size(store, &group_ids, |&group_id| group_id) {
+        let checks = group_ids.iter().map(async |&group_id| {
+            check_surplus_group(replica, group_id).await.is_none().then_some(group_id)
+        });
+        failed_ids.extend(join_all(checks).await.into_iter().flatten());
     }
     failed_ids
+}
+
+/// Returns `None` if the group needs another check.
+async fn check_surplus_group(replica: &Replica, group_id: GroupId) -> Option<()> {
+    let Replica { store, identity, cluster, .. } = replica;
+    let members = cluster.state().get_group(group_id)?.members;
+    if members.iter().any(|member| identity.is_own_node(member.node_id)) {
+        // A disk that was rolled back has not taken part in the purges.
+        return identity.is_trusted_member(&members).then_some(());
+    }
+    let mut after = None;
+    while let entries = store.list_entries(&Scope::Group(group_id), after, LISTING_PAGE_SIZE)
+        && let Some(&(last_key, _)) = entries.last()
+    {
+        after = Some(last_key);
+        let copies = (entries.iter())
+            .filter(|(_, state)| state.record.kind == RecordKind::Payload)
+            .filter_map(|&(key, _)| store.select_entry(key));
+        // The copies of a join become surplus if it fails.
+        store.is_group_surplus(group_id).then_some(())?;
+        drop_discarded_copies(replica, group_id, &Vec::from_iter(copies)).await?;
+        yield_now().await;
+    }
+    Some(())
 }
 
 /// Returns the groups that need another check.

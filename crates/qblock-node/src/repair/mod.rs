@@ -20,7 +20,7 @@ use qblock_quorum::CallError;
 use qblock_rpc::Router;
 use qblock_store::WriteError;
 
-pub(crate) use self::digests::{find_different_buckets, run_digest_comparison};
+pub(crate) use self::digests::{find_different_buckets, run_digest_comparison, split_comparison};
 pub(crate) use self::hints::HintSender;
 pub(crate) use self::listing::{
     EntryPager, apply_partner_listing, find_settled_groups, recover_marks, synchronize_keys,

@@ -8,11 +8,13 @@ use futures::future::join_all;
 use qblock_protocol::message::repair::{Entry, GroupHeader, Selection};
 use qblock_protocol::{GroupId, Liveness, Member, NodeId, RecordKind};
 use qblock_quorum::RetryDelay;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::timeout;
 
 use super::confirmation::MissingCounts;
+use crate::batches::split_by_group_size;
 use crate::partners::list_group_partners;
-use crate::repair::{apply_partner_listing, find_different_buckets};
+use crate::repair::{RepairError, apply_partner_listing, find_different_buckets, split_comparison};
 use crate::replica::Replica;
 
 /// The first delay between two attempts, as a fraction of `retry_delay`.
@@ -34,9 +36,9 @@ pub(super) async fn count_missing_keys(
     mut failed_ids: BTreeSet<NodeId>,
     set_blocked: impl Fn(bool),
 ) -> MissingCounts {
-    let mut group_counts = BTreeMap::<(NodeId, GroupId), u32>::new();
+    let mut group_counts = FxHashMap::<(NodeId, GroupId), u32>::default();
     // A later join copies every key that exists now.
-    let group_ids: BTreeSet<_> =
+    let group_ids: FxHashSet<_> =
         replica.groups.borrow().iter().map(|(group_id, _)| group_id).collect();
     let retry_delay = replica.config.retry_delay;
     let mut delays = RetryDelay::new(retry_delay / MIN_DELAY_DIVISOR, retry_delay);
@@ -96,40 +98,65 @@ pub(super) async fn count_missing_keys(
     }
 }
 
-/// Installs the partner's committed payload records, and counts its other keys that this node
-/// lacks. Leaves out the groups for which that fails.
+/// Returns the result of [`count_group_keys`] for the groups that succeed before the partner fails.
+///
+/// `reply_timeout` applies to each call, because the number of calls grows with that of the groups.
 async fn compare_keys(
     replica: &Replica,
     partner_id: NodeId,
     headers: &[GroupHeader],
     reply_timeout: Duration,
 ) -> Vec<((NodeId, GroupId), u32)> {
-    let comparison = find_different_buckets(replica, partner_id, headers);
-    let Ok(Ok(differences)) = timeout(reply_timeout, comparison).await else {
-        replica.cluster.mark_node_slow(partner_id);
-        return Vec::new();
-    };
     let mut counts = Vec::new();
-    for (&header, bucket_mask) in headers.iter().zip(differences.bucket_masks) {
-        let Some(bucket_mask) = bucket_mask else { continue };
-        let missing_count = Cell::new(0);
-        let count_entry = |entry: &Entry, _| {
-            // Installing a tombstone would undo a purge that the partner has yet to finish.
-            if entry.state.record.kind == RecordKind::Payload {
-                replica.entries.repair_entry(entry);
-            }
-            missing_count.update(|count| count + u32::from(replica.entries.lacks_entry(entry.key)));
-            Ok(())
+    for headers in split_comparison(replica, headers) {
+        let comparison = find_different_buckets(replica, partner_id, headers);
+        let Ok(Ok(differences)) = timeout(reply_timeout, comparison).await else {
+            replica.cluster.mark_node_slow(partner_id);
+            break;
         };
-        if bucket_mask != 0 {
-            let selection = Selection::Buckets(bucket_mask);
-            match apply_partner_listing(replica, partner_id, header, selection, count_entry).await {
-                Ok(()) => {}
-                Err(error) if error.is_limited_to_group() => continue,
-                Err(_) => break,
+        let mut different_buckets = Vec::new();
+        for (&header, bucket_mask) in headers.iter().zip(differences.bucket_masks) {
+            match bucket_mask {
+                Some(0) => counts.push(((partner_id, header.group_id), 0)),
+                _ => different_buckets.extend(bucket_mask.map(|mask| (header, mask))),
             }
         }
-        counts.push(((partner_id, header.group_id), missing_count.get()));
+        let store = &replica.store;
+        for buckets in split_by_group_size(store, &different_buckets, |(it, _)| it.group_id) {
+            let listings = (buckets.iter())
+                .map(|&(header, mask)| count_group_keys(replica, partner_id, header, mask));
+            let mut has_partner_failed = false;
+            for ((header, _), result) in buckets.iter().zip(join_all(listings).await) {
+                match result {
+                    Ok(count) => counts.push(((partner_id, header.group_id), count)),
+                    Err(error) => has_partner_failed |= !error.is_limited_to_group(),
+                }
+            }
+            if has_partner_failed {
+                return counts;
+            }
+        }
     }
     counts
+}
+
+/// Installs the partner's committed payload records, and counts its other keys that this node lacks.
+async fn count_group_keys(
+    replica: &Replica,
+    partner_id: NodeId,
+    header: GroupHeader,
+    bucket_mask: u64,
+) -> Result<u32, RepairError> {
+    let missing_count = Cell::new(0);
+    let count_entry = |entry: &Entry, _| {
+        // Installing a tombstone would undo a purge that the partner has yet to finish.
+        if entry.state.record.kind == RecordKind::Payload {
+            replica.entries.repair_entry(entry);
+        }
+        missing_count.update(|count| count + u32::from(replica.entries.lacks_entry(entry.key)));
+        Ok(())
+    };
+    let selection = Selection::Buckets(bucket_mask);
+    apply_partner_listing(replica, partner_id, header, selection, count_entry).await?;
+    Ok(missing_count.get())
 }

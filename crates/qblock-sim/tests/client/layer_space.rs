@@ -424,7 +424,7 @@ fn delays_snapshot_that_would_make_large_discard_lack_rows() {
 
 #[test]
 fn creates_snapshot_after_discard_that_delays_it_beyond_drain_timeout() {
-    let duration = measure_discard_that_delays_snapshot(TIMEOUT / 30);
+    let duration = measure_discard_that_delays_snapshot(TIMEOUT / 24);
 
     assert!(duration > TIMEOUT / 4, "the discard was too short: duration={duration:?}");
 }

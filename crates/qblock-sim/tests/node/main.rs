@@ -3,6 +3,7 @@
 mod catalog_size;
 mod floors;
 mod hung_disk;
+mod many_groups;
 mod partition;
 mod reclamation;
 mod repair;

@@ -2,9 +2,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use qblock_protocol::message::block::Accept;
-use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting};
+use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting, VolumeCommand};
 use qblock_protocol::message::repair::{CompareDigests, ListEntries, ReadEntries, ReportMissed};
 use qblock_sim::{Cluster, Message, RuleAction};
 use qblock_store::DATA_FILE_NAME;
@@ -111,6 +111,51 @@ fn reports_missed_writes_until_comparison_and_its_repair_succeed() {
             wait_until_equal(|| count_required_slots(&cluster, "node-2"), Some(3)).await;
         });
     }
+}
+
+#[test]
+fn repairs_missed_writes_although_each_comparison_ends_during_garbage_collection() {
+    Cluster::run(create_options(1700, 2), async |cluster| {
+        let network = cluster.network();
+        network.add_rule(RuleAction::Drop, Message::is_request::<ReportMissed>);
+        cluster.create_volume("large", false).await.unwrap();
+        for block_index in list_stripe_starts(96) {
+            let pages = convert_to_pages(block_index..block_index + 16);
+            cluster.write(WRITER, "large", pages).await.unwrap();
+        }
+        let command = VolumeCommand::CreateSnapshot { snapshot_name: "base".into() };
+        cluster.administer_volume("large", command).await.unwrap();
+        cluster.close_volume(WRITER, "large").await.unwrap();
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        cluster.wait_until_healed().await;
+        let hold_replies = || {
+            network.add_rule(RuleAction::Hold, |message| {
+                message.is_reply::<CompareDigests>() && message.is_to("node-2")
+            })
+        };
+        let mut rule_id = hold_replies();
+        network.add_rule(RuleAction::Drop, |it| it.is_request::<Accept>() && it.is_to("node-2"));
+        write_blocks(&cluster, 0..3).await;
+
+        // Each revert starts a sweep of the whole volume, during which the replies arrive.
+        for _ in 0..60 {
+            sleep(Duration::from_secs(1)).await;
+            let count_scanned = || get_counters(&cluster, "node-2").scanned_entry_count;
+            let previous_count = count_scanned();
+            let release_replies = async {
+                while count_scanned() == previous_count {
+                    sleep(Duration::from_millis(1)).await;
+                }
+                network.remove_rule(rule_id);
+                hold_replies()
+            };
+            let command = VolumeCommand::Revert { snapshot_name: "base".into(), is_forced: false };
+            let revert = async { cluster.administer_volume("large", command).await.unwrap() };
+            (rule_id, ()) = join(release_replies, revert).await;
+        }
+
+        assert_eq!(get_counters(&cluster, "node-2").repaired_block_count, 3);
+    });
 }
 
 #[test]

@@ -1,4 +1,4 @@
-"""The tombstone purge takes several round trips for each group in series, so it lags behind discards.
+"""The tombstone purge must not take round trips for each group in series, or it lags behind discards.
 
 With many groups nearly every tombstone is in a group of its own, and a nearly full cluster then gives ENOSPC. Here the
 nodes have a round trip of 100 ms, and a guest discards 800 scattered blocks. That is over half of a node's slots, at
