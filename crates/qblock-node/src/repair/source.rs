@@ -141,6 +141,10 @@ pub(crate) fn create_update(
     group_ids: BTreeSet<GroupId>,
 ) -> StateUpdate {
     let state = replica.cluster.state();
+    // A search for newer entries would visit every volume and node.
+    if known_revision >= state.highest_revision() {
+        return state.select_entries(group_ids, []);
+    }
     let mut update = state.create_update(known_revision);
     update.groups.extend(
         group_ids.into_iter().filter_map(|group_id| Some((group_id, *state.get_group(group_id)?))),
