@@ -1099,6 +1099,8 @@ fn reads_previous_version_after_two_reboots_if_only_copy_of_pending_version_is_d
         [&members.subject, &members.holder].iter().for_each(|name| cluster.reboot_machine(name));
 
         assert_restored_members_return_value(&cluster, &members).await;
+        let values = cluster.read(READER, VOLUME, 1..2).await.unwrap();
+        assert_eq!(values, [0], "the block has pages of two versions");
     });
 }
 
@@ -1580,6 +1582,9 @@ fn check_join_beside_outdated_legacy_copy(node_count: usize) {
         cluster.restore_machine(&subject, &image);
         cluster.start_process(&subject);
         wait_for_detection(&cluster, &subject).await;
+        if node_count > 3 {
+            drain_node(&cluster, &subject).await;
+        }
         sleep(OBSERVATION_PERIOD * 6).await;
         set_reads_failing(false);
 
