@@ -19,7 +19,7 @@ R21 in [the protocol](../docs/protocol.md#losses): the rebuild adds a loss to th
 | A mark in each group's entry, and one number in the volume's | About 10 bytes for each volume. But the answer then depends on two entries that arrive separately |
 | The groups as a sparse bitmap in the volume's entry | Chosen. Below 2 bits for each group of the cluster, so under 16 KiB at 65,536 groups, and a few bytes for each lost group if they are few |
 
-A node stores four times the state that the controllers otherwise permit, so no limit is checked. A volume without losses pays one check of an empty list for each block that it reads:
+We assumed that a node stores enough for that, which [was wrong](bugs/group-rebuild-overfills-catalog.md). A volume without losses pays one check of an empty list for each block that it reads:
 the check uses the entry under which the members replied, which the read already holds.
 
 ## Counterexamples

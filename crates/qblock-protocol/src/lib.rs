@@ -40,14 +40,15 @@ pub use pages::{
 pub use qblock_guard::guard;
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
-    AccessRefusal, Attachment, AttachmentId, ChangeOutcome, Claim, ClaimState, ClientHistory,
-    ClusterState, DeletedVolumes, DeletionIntent, EntryId, EntryVersion, ExportTarget,
-    FailureDomains, GatewayTable, GroupEntry, GroupSet, HistorySummary, HoldExpiries, Holder,
-    InvalidAttachmentId, Liveness, Loss, LossScope, MAX_CATALOG_BYTES, MAX_CLONE_DEPTH,
-    MAX_STATE_BYTES, Member, MigrationSource, MirrorCycle, MirrorTerm, NodeEntry, NodeMode, Parent,
-    Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, Receive, Replica, ReplicaRole, ReplicaSetChange,
-    Revised, Revocations, Schedule, Settings, SignedUpdate, Snapshot, SnapshotCreator,
-    SnapshotIdentity, SnapshotOrigin, StateUpdate, Successor, Transfer, Trash, VolumeDelta,
-    VolumeEntry, VolumeLimits, WriterId, compute_device_bytes, compute_state_limit_bytes,
-    compute_state_space_bytes, estimate_catalog_bytes, format_name_timestamp, is_majority,
+    AccessRefusal, Attachment, AttachmentId, CatalogEstimate, ChangeOutcome, Claim, ClaimState,
+    ClientHistory, ClusterState, DeletedVolumes, DeletionIntent, EntryId, EntryVersion,
+    ExportTarget, FailureDomains, GatewayTable, GroupEntry, GroupSet, GroupSetTable,
+    HistorySummary, HoldExpiries, Holder, InvalidAttachmentId, Liveness, Loss, LossScope,
+    MAX_CATALOG_BYTES, MAX_CLONE_DEPTH, MAX_STATE_BYTES, Member, MigrationSource, MirrorCycle,
+    MirrorTerm, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, Receive,
+    Replica, ReplicaRole, ReplicaSetChange, Revised, Revocations, Schedule, Settings, SignedUpdate,
+    Snapshot, SnapshotCreator, SnapshotIdentity, SnapshotOrigin, StateUpdate, Successor, Transfer,
+    Trash, VolumeDelta, VolumeEntry, VolumeLimits, WriterId, compute_device_bytes,
+    compute_state_limit_bytes, compute_state_space_bytes, estimate_catalog_bytes,
+    format_name_timestamp, is_majority,
 };

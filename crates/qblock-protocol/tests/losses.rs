@@ -1,8 +1,11 @@
 //! Which records a loss makes doubtful (R21).
 
+use std::sync::Arc;
+
 use qblock_protocol::{
-    AttachEpoch, BlockIndex, BlockKey, GroupId, GroupSet, LayerId, Loss, LossScope, Record,
-    RecordKind, Version, VolumeEntry,
+    AttachEpoch, BlockIndex, BlockKey, ClusterVersion, GroupId, GroupSet, LayerId, Loss, LossScope,
+    Record, RecordKind, StateUpdate, Version, VolumeDelta, VolumeEntry, VolumeId,
+    estimate_catalog_bytes,
 };
 
 const LOSS_EPOCH: u32 = 5;
@@ -59,4 +62,75 @@ fn encodes_any_set_of_groups_in_less_than_two_bits_per_group() {
         assert_eq!(set.contains(GroupId::new(1)), step == 1);
         assert!(postcard::to_stdvec(&set).unwrap().len() < GROUP_COUNT as usize / 4);
     }
+}
+
+const VOLUME_COUNT: u32 = 300;
+/// Exceeds the encoded size of each set of `create_update_with_losses`.
+const SET_BYTES: usize = 13 << 10;
+
+/// Volume `index` has no loss, or up to two different sets around the loss of a block.
+fn create_update_with_losses(cluster_version: ClusterVersion) -> StateUpdate {
+    let create_loss = |step| {
+        let group_ids = (0..1 << 16).step_by(step).map(GroupId::new).collect();
+        let scope = LossScope::Groups { group_ids, group_count: 1 << 16, size_bytes: 1 << 30 };
+        Loss { scope, attach_epoch: AttachEpoch::new(LOSS_EPOCH) }
+    };
+    let losses = [create_loss(3), create_volume().losses.remove(0), create_loss(5)];
+    let volumes = (1..=VOLUME_COUNT).map(|index| {
+        let losses = losses[index as usize % 4..].to_vec();
+        Arc::new(VolumeEntry { volume_id: VolumeId::new(index), losses, ..VolumeEntry::default() })
+    });
+    StateUpdate { cluster_version, volumes: volumes.collect(), ..StateUpdate::default() }
+}
+
+#[test]
+fn encodes_each_set_of_groups_once_only_from_version_5() {
+    for (cluster_version, copy_count) in [(ClusterVersion::V4, 300), (ClusterVersion::V5, 2)] {
+        let update = create_update_with_losses(cluster_version);
+
+        let encoded_bytes = postcard::to_stdvec(&update).unwrap().len();
+
+        let estimated_bytes = estimate_catalog_bytes(&update.volumes, cluster_version) as usize;
+        let max_bytes = copy_count * SET_BYTES + 300 * VOLUME_COUNT as usize;
+        assert!(
+            (copy_count * SET_BYTES / 2..estimated_bytes).contains(&encoded_bytes)
+                && estimated_bytes < max_bytes,
+            "encoded_bytes={encoded_bytes} estimated_bytes={estimated_bytes}"
+        );
+    }
+}
+
+#[test]
+fn decodes_sets_of_groups_into_entries_deltas_and_bases() {
+    for cluster_version in [ClusterVersion::V4, ClusterVersion::V5] {
+        let mut update = create_update_with_losses(cluster_version);
+        update.base_volumes = update.volumes.split_off(203);
+        update.replace_volumes(|it| (it.volume_id.get() % 3 == 0).then(|| VolumeDelta::new(it)));
+
+        let bytes = postcard::to_stdvec(&update).unwrap();
+
+        assert!(postcard::from_bytes::<StateUpdate>(&bytes).unwrap() == update);
+    }
+}
+
+#[test]
+fn encodes_set_indexes_in_order_of_entries_deltas_and_bases() {
+    let mut update = create_update_with_losses(ClusterVersion::V5);
+    let [one_set, two_sets] = [0, 3].map(|index| update.volumes[index].clone());
+    update.volume_deltas = vec![VolumeDelta::new(&two_sets)];
+    (update.volumes, update.base_volumes) = (vec![one_set.clone()], vec![one_set]);
+
+    let bytes = postcard::to_stdvec(&update).unwrap();
+
+    assert_eq!(bytes[bytes.len() - 5..], [4, 0, 1, 0, 0]);
+}
+
+#[test]
+fn refuses_table_that_does_not_match_losses() {
+    let group_sets = Some(Default::default());
+    let update = StateUpdate { group_sets, ..create_update_with_losses(ClusterVersion::V4) };
+
+    let bytes = postcard::to_stdvec(&update).unwrap();
+
+    assert!(postcard::from_bytes::<StateUpdate>(&bytes).is_err());
 }

@@ -10,8 +10,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::change::CollectCopies;
 use qblock_protocol::message::control::{
-    BeginChanges, ChangeRefusal, ChangeRequest, ClientAction, DecidedChange, ListCandidates,
-    RecordOutcomes,
+    BeginChanges, ChangeRefusal, ChangeRequest, ClientAction, ControlError, DecidedChange,
+    ListCandidates, RecordOutcomes,
 };
 use qblock_protocol::message::session::{FetchState, Hello};
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
@@ -270,17 +270,29 @@ impl Admin {
     }
 }
 
-/// Runs `operation` for every group, and returns the first error.
+/// Runs `operation` for every group, and returns the first error. A full catalog refuses all groups, so
+/// it ends the run.
 async fn run_for_groups(
     group_ids: &GroupSet,
     operation: impl AsyncFn(GroupId) -> Result<(), RebuildError>,
 ) -> Result<(), AdminError> {
-    let operations = stream::iter(group_ids.iter()).map(async |group_id| {
-        let result = operation(group_id).await;
-        result.map_err(|source| AdminError::RebuildFailed { group_id, source: Box::new(source) })
-    });
-    let results: Vec<_> = operations.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
-    results.into_iter().collect()
+    let operations =
+        stream::iter(group_ids.iter()).map(async |group_id| (group_id, operation(group_id).await));
+    let (mut results, mut first_error) =
+        (operations.buffer_unordered(CONCURRENT_GROUP_COUNT), None);
+    while let Some((group_id, result)) = results.next().await {
+        match result {
+            Ok(()) => {}
+            Err(RebuildError::Admin(error @ AdminError::Refused(ControlError::CatalogFull(_)))) => {
+                return Err(error);
+            }
+            Err(source) => {
+                first_error
+                    .get_or_insert(AdminError::RebuildFailed { group_id, source: source.into() });
+            }
+        }
+    }
+    first_error.map_or(Ok(()), Err)
 }
 
 fn list_affected_stripes(

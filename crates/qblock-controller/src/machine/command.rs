@@ -17,7 +17,7 @@ use qblock_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{AccessChange, Survey, TrashKey};
+use super::{AccessChange, StateCapacity, Survey, TrashKey};
 
 /// `sender` is the node that sent a request, or `None` for an administrator.
 #[derive(Clone, Debug)]
@@ -43,6 +43,8 @@ pub(crate) enum Command {
     BeginChanges {
         sender: Option<NodeId>,
         changes: Vec<ChangeRequest>,
+        /// Limits the losses of a rebuild.
+        capacity: Option<StateCapacity>,
     },
     RecordOutcomes {
         sender: Option<NodeId>,

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use qblock_protocol::message::control::{ChangeRefusal, ChangeRequest, DecidedChange};
+use qblock_protocol::message::control::{
+    ChangeRefusal, ChangeRequest, ControlError, DecidedChange,
+};
 use qblock_protocol::{
     FailureDomains, GroupEntry, GroupEpoch, GroupId, Liveness, Member, NodeId, NodeMode,
     REPLICA_COUNT, ReplicaSetChange, Revision, guard,
 };
 
-use super::StateMachine;
+use super::{StateCapacity, StateMachine};
 
 impl StateMachine {
     pub(super) fn place_groups(&mut self, replica_sets: Vec<[NodeId; REPLICA_COUNT]>) {
@@ -33,7 +35,8 @@ impl StateMachine {
         &mut self,
         sender: Option<NodeId>,
         requests: Vec<ChangeRequest>,
-    ) -> Vec<Result<(), ChangeRefusal>> {
+        capacity: Option<&StateCapacity>,
+    ) -> Result<Vec<Result<(), ChangeRefusal>>, ControlError> {
         let domains = FailureDomains::new(self.cluster());
         let mut changed = BTreeMap::<GroupId, GroupEntry>::new();
         let results =
@@ -61,10 +64,10 @@ impl StateMachine {
         let rebuilt_groups = changed.iter().filter(|(_, group)| self.is_rebuild(sender, group));
         let rebuilt_ids: Vec<GroupId> = rebuilt_groups.map(|(&group_id, _)| group_id).collect();
         if guard!("R21.rebuild-adds-loss") {
-            self.add_group_losses(rebuilt_ids.into_iter());
+            self.add_group_losses(rebuilt_ids.into_iter(), capacity)?;
         }
         self.state.publish_groups(changed);
-        results
+        Ok(results)
     }
 
     pub(super) fn record_outcomes(&mut self, sender: Option<NodeId>, changes: Vec<DecidedChange>) {

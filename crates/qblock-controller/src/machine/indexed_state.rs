@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use qblock_protocol::{
-    ClusterState, ClusterVersion, DeletedVolumes, GatewayTable, GroupEntry, GroupId, HoldExpiries,
-    NodeEntry, NodeId, Pools, Revised, Revision, Revocations, Role, Settings, StateUpdate,
-    VolumeEntry, VolumeId,
+    CatalogEstimate, ClusterState, ClusterVersion, DeletedVolumes, GatewayTable, GroupEntry,
+    GroupId, GroupSet, HoldExpiries, NodeEntry, NodeId, Pools, Revised, Revision, Revocations,
+    Role, Settings, StateUpdate, VolumeEntry, VolumeId,
 };
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -31,7 +31,7 @@ pub(crate) struct IndexedState {
     intent_volume_ids: BTreeSet<VolumeId>,
     /// The volumes that have an unfinished receive.
     receiving_volume_ids: BTreeSet<VolumeId>,
-    catalog_bytes: u64,
+    catalog_estimate: CatalogEstimate,
     /// Kept while only volumes change.
     map_bytes: OnceCell<u64>,
     group_counts: BTreeMap<NodeId, u32>,
@@ -64,13 +64,21 @@ impl IndexedState {
     }
 
     pub fn catalog_bytes(&self) -> u64 {
-        self.catalog_bytes
+        self.catalog_estimate.count_bytes(self.cluster.cluster_version())
     }
 
     /// Estimates the size of the encoded state once every volume is attached.
     pub fn estimate_encoded_bytes(&self) -> u64 {
         let estimate_map_bytes = || self.cluster.estimate_map_bytes(self.cluster.group_count());
-        self.map_bytes.get_or_init(estimate_map_bytes) + self.catalog_bytes
+        self.map_bytes.get_or_init(estimate_map_bytes) + self.catalog_bytes()
+    }
+
+    /// Like [`Self::estimate_encoded_bytes`], once `volume_count` volumes have a further loss of `group_ids`.
+    pub fn estimate_bytes_with_losses(&self, group_ids: &GroupSet, volume_count: usize) -> u64 {
+        let mut estimate = self.catalog_estimate.clone();
+        estimate.add_losses(group_ids, volume_count as u64);
+        let map_bytes = self.estimate_encoded_bytes() - self.catalog_bytes();
+        map_bytes + estimate.count_bytes(self.cluster.cluster_version())
     }
 
     /// Returns the number of groups that any incarnation of the node belongs to or joins.
@@ -178,7 +186,9 @@ impl IndexedState {
         let revision = self.get_next_revision();
         let volumes =
             volumes.into_iter().map(|volume| Arc::new(VolumeEntry { revision, ..volume }));
-        self.publish_update(StateUpdate { volumes: volumes.collect(), ..StateUpdate::default() });
+        // The version selects the encoding of the losses in the log.
+        let (cluster_version, volumes) = (self.cluster.cluster_version(), volumes.collect());
+        self.publish_update(StateUpdate { cluster_version, volumes, ..StateUpdate::default() });
     }
 
     /// Stores an entry that has a later attach epoch, and issues no revision.
@@ -301,7 +311,7 @@ impl IndexedState {
                 self.intent_volume_ids.insert(volume.volume_id);
             }
             self.receiving_volume_ids.extend(volume.receive.as_ref().map(|_| volume.volume_id));
-            self.catalog_bytes += volume.estimate_encoded_bytes();
+            self.catalog_estimate.add_volume(volume);
         }
         for (group_id, group) in &update.groups {
             for node_id in self.cluster.get_group(*group_id).into_iter().flat_map(iter_node_ids) {
@@ -322,7 +332,7 @@ impl IndexedState {
         if let Some(parent) = volume.parent {
             self.clones.remove(&(parent.volume_id, volume_id));
         }
-        self.catalog_bytes -= volume.estimate_encoded_bytes();
+        self.catalog_estimate.remove_volume(volume);
     }
 }
 

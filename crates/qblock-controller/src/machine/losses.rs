@@ -1,6 +1,6 @@
 //! Adding and accepting the losses of volumes (R21).
 //!
-//! No limit of the catalog applies here: without its loss, a block could not be recovered at all.
+//! The limit for new volumes does not apply here: without its loss, a block could not be recovered at all.
 
 use std::collections::BTreeSet;
 use std::slice;
@@ -10,15 +10,19 @@ use qblock_protocol::{
     GroupId, GroupSet, Loss, LossScope, NodeId, Record, RecordKind, VolumeEntry, guard,
 };
 
-use super::StateMachine;
+use super::{StateCapacity, StateMachine};
 use crate::validation::ensure_argument;
 
 impl StateMachine {
     /// Precedes a rebuild's change of each of `group_ids`. It covers all groups without a majority
     /// at once, so that each volume is fenced and published once.
-    pub(super) fn add_group_losses(&mut self, mut group_ids: impl Iterator<Item = GroupId>) {
+    pub(super) fn add_group_losses(
+        &mut self,
+        mut group_ids: impl Iterator<Item = GroupId>,
+        capacity: Option<&StateCapacity>,
+    ) -> Result<(), ControlError> {
         if group_ids.all(|group_id| self.rebuilding_group_ids.contains(&group_id)) {
-            return;
+            return Ok(());
         }
         let state = self.cluster();
         // The members of a change in progress can have activated it, and then still accept writes.
@@ -33,6 +37,10 @@ impl StateMachine {
             .filter(|volume| volume.may_have_writes_in(&group_ids, group_count))
             .map(|volume| VolumeEntry::clone(volume))
             .collect();
+        if let Some(capacity) = capacity.filter(|_| !volumes.is_empty()) {
+            let state_bytes = self.state.estimate_bytes_with_losses(&group_ids, volumes.len());
+            capacity.check_state_bytes(state_bytes, state.cluster_version())?;
+        }
         for volume in &mut volumes {
             let (group_ids, size_bytes) = (group_ids.clone(), volume.size_bytes);
             self.add_loss(volume, LossScope::Groups { group_ids, group_count, size_bytes });
@@ -40,6 +48,7 @@ impl StateMachine {
         volumes.extend(self.record_change_in_clones(&volumes));
         self.state.publish_volumes(volumes);
         self.rebuilding_group_ids.extend(group_ids.iter());
+        Ok(())
     }
 
     /// Follows each recorded outcome. A group with a majority accepts writes, so the next loss of its

@@ -29,6 +29,7 @@ mod restore;
 mod results;
 mod settings;
 mod snapshot;
+mod state_capacity;
 #[cfg(test)]
 mod test_catalog;
 #[cfg(test)]
@@ -58,6 +59,7 @@ use self::node::Registration;
 use self::released_names::NameRelease;
 pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds, fence_volume};
 use self::results::RecentResults;
+pub(crate) use self::state_capacity::StateCapacity;
 pub(crate) use self::trash::{TrashKey, get_trash_key};
 
 define_state_machine! {
@@ -134,8 +136,8 @@ impl StateMachine {
                 }
                 self.place_groups(replica_sets)
             }
-            Command::BeginChanges { sender, changes } => {
-                return Ok(Output::Changes(self.begin_changes(sender, changes)));
+            Command::BeginChanges { sender, changes, capacity } => {
+                return self.begin_changes(sender, changes, capacity.as_ref()).map(Output::Changes);
             }
             Command::RecordOutcomes { sender, changes } => self.record_outcomes(sender, changes),
             Command::RaiseEpochs { sender, groups } => {

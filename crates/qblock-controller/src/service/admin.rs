@@ -1,14 +1,12 @@
 //! Handlers for operator commands.
 
-use std::time::Duration;
-
 use qblock_audit::{Event, Outcome};
 use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, AdministerMirror, AdministerWithOptions, BeginRebuild,
     Caller, CommandOptions, ControlError, HolderAction, MAX_CONTROL_WAIT, MirrorCondition,
     NodeCommand, PrepareRebuild, ProtectionCommand, ReceivedVolume, RestoreState, VolumeCommand,
 };
-use qblock_protocol::{GroupId, Liveness, MAX_STATE_BYTES, NodeEntry, NodeMode, Revision, Role};
+use qblock_protocol::{GroupId, Revision, Role};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -19,10 +17,7 @@ use super::operator::restrict_update;
 use super::session::HolderWait;
 use super::{HandlerError, HandlerResult, wait_for_majority};
 use crate::machine::{AdminRequest, Command, Output, authorize_request};
-use crate::validation::{ensure_argument, ensure_condition};
-
-/// Time for a node to receive the state, allocate more space for it and report its new limit.
-const STATE_ALLOCATION_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::validation::ensure_argument;
 
 /// A reply has the gateway table for this many revisions after its change, so that the caller pushes it.
 const RECENT_REVISION_COUNT: u64 = 16;
@@ -254,23 +249,7 @@ impl Leader {
                 return Err(ControlError::NotReady { reason }.into());
             }
         }
-        if let AdminCommand::CreateVolume { .. }
-        | AdminCommand::CreateReceivedVolume(_)
-        | AdminCommand::Protection {
-            command:
-                ProtectionCommand::CreateScheduledSnapshot { .. }
-                | ProtectionCommand::CreateMirrorSnapshot { .. }
-                | ProtectionCommand::AddUnchangedSnapshot { .. }
-                | ProtectionCommand::BeginReceive { .. },
-            ..
-        }
-        | AdminCommand::Volume {
-            command: VolumeCommand::CreateSnapshot { .. } | VolumeCommand::Clone { .. },
-            ..
-        } = command
-        {
-            self.check_state_size()?;
-        }
+        self.check_state_growth(command)?;
         match command {
             AdminCommand::Revoke { role: Role::Controller, name } => {
                 let controllers = self.replica.log.list_controllers().controllers;
@@ -307,44 +286,6 @@ impl Leader {
             _ => {}
         }
         Ok(())
-    }
-
-    /// Every node stores the whole state, and stops if that exceeds its journal.
-    fn check_state_size(&self) -> HandlerResult<()> {
-        let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
-        let state_bytes = machine.state().estimate_encoded_bytes();
-        // A node that cannot store the state stops before it has joined a group.
-        let is_member = |node: &&NodeEntry| {
-            node.mode != NodeMode::Removed && machine.state().get_group_count(node.node_id) > 0
-        };
-        for node in machine.cluster().iter_nodes().filter(is_member) {
-            // A node that is down cannot raise its reported limit, and a new leader has no report of it.
-            let report = monitor.get_report(node.node_id).filter(|_| node.liveness == Liveness::Up);
-            // A node stores twice this if it must.
-            let default_bytes = (node.quota_bytes / 8).min(MAX_STATE_BYTES);
-            let max_bytes =
-                report.and_then(|report| report.max_state_bytes).unwrap_or(default_bytes);
-            if state_bytes >= max_bytes && self.is_state_limit_recent(max_bytes) {
-                return Err(self.create_retry_error());
-            }
-            ensure_condition!(
-                CatalogFull,
-                state_bytes < max_bytes,
-                "the cluster map and catalog have reached the {max_bytes} bytes that node {:?} can \
-                 store; delete volumes or snapshots, or give that node more space",
-                node.name
-            );
-        }
-        Ok(())
-    }
-
-    /// Records that the state has reached `max_bytes`, and returns whether the node may still be
-    /// allocating more.
-    fn is_state_limit_recent(&self, max_bytes: u64) -> bool {
-        let reached = self.reached_state_limit.get().filter(|&(bytes, _)| bytes == max_bytes);
-        let reached_time = reached.map_or_else(Instant::now, |(_, time)| time);
-        self.reached_state_limit.set(Some((max_bytes, reached_time)));
-        reached_time.elapsed() < STATE_ALLOCATION_TIMEOUT
     }
 
     fn create_admin_reply(&self, output: Output, command: &AdminCommand) -> AdminReply {

@@ -33,7 +33,8 @@ impl Leader {
     ) -> HandlerResult<BeginChangesReply> {
         let sender = self.identify_sender(connection).await?;
         let group_ids: Vec<_> = changes.iter().map(|change| change.group_id).collect();
-        let output = self.commit(Command::BeginChanges { sender, changes }).await?;
+        let capacity = sender.is_none().then(|| self.find_state_capacity()).flatten();
+        let output = self.commit(Command::BeginChanges { sender, changes, capacity }).await?;
         let Output::Changes(results) = output else { unreachable!("output={output:?}") };
         if sender.is_none() {
             let event = create_peer_event("group.rebuild", connection.peer());

@@ -29,6 +29,7 @@ mod replica;
 mod report_check;
 mod resolution;
 mod session;
+mod state_size;
 mod status;
 mod survey;
 mod tick;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, ControlError, FetchLatestState, NodeCommand, Setting, VolumeCommand,
+    AdminCommand, Administer, ControlError, FetchLatestState, NodeCommand, PoolCommand, Setting,
+    VolumeCommand,
 };
 use qblock_protocol::{LayerId, Liveness, MAX_VOLUME_BYTES, Role};
 use qblock_rpc::{Refusal, RpcError};
@@ -75,6 +76,36 @@ async fn limits_state_by_quota_of_member_that_has_not_reported() {
         }
 
         assert!((1..100).contains(&volume_count), "volume_count={volume_count}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_pools_and_longer_names_once_state_exceeds_capacity_of_node() {
+    run_test(async {
+        let cluster = TestCluster::start(3, 4).await;
+        cluster.create_volume("disk").await;
+        cluster
+            .change_node("node-0", NodeCommand::SetQuota { quota_bytes: 32 << 10 })
+            .await
+            .unwrap();
+        let change_pool = async |index: usize, command| {
+            cluster.run_command(AdminCommand::Pool { name: format!("{index:0100}"), command }).await
+        };
+        let rename = |name: &str| VolumeCommand::ForceRename { new_name: name.into() };
+
+        let mut pool_count = 0;
+        while pool_count < 100
+            && change_pool(pool_count, PoolCommand::Create { quota_bytes: 0 }).await.is_ok()
+        {
+            pool_count += 1;
+        }
+
+        assert!((1..100).contains(&pool_count), "pool_count={pool_count}");
+        let result = cluster.change_volume("disk", rename("longer")).await;
+        assert!(matches!(result, Err(ControlError::CatalogFull(_))), "result={result:?}");
+        change_pool(0, PoolCommand::Delete).await.unwrap();
+        cluster.change_volume("disk", rename("longer")).await.unwrap();
     })
     .await;
 }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, BeginChanges, ChangeRefusal, ChangeRequest, DecidedChange, HoldScope,
-    NodeCommand, NodeDescription, RaiseEpochs, RecordOutcomes, ReportResolved, VolumeCommand,
+    AdminCommand, BeginChanges, ChangeRefusal, ChangeRequest, ControlError, DecidedChange,
+    HoldScope, NodeCommand, NodeDescription, RaiseEpochs, RecordOutcomes, ReportResolved,
+    VolumeCommand,
 };
 use qblock_protocol::{ChangeOutcome, GroupEpoch, GroupId, Liveness, Member, ReplicaSetChange};
 
@@ -219,6 +220,38 @@ async fn adds_one_loss_for_each_loss_of_majority() {
         }
 
         assert_eq!(loss_counts, [1, 1, 2]);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_rebuild_until_every_member_can_store_its_losses() {
+    run_test(async {
+        let mut cluster = start_with_empty_nodes().await;
+        let volume_id = cluster.create_volume("disk").await;
+        cluster.create_session("gateway", 1).attach_volume(volume_id).await.unwrap();
+        for index in 0..2 {
+            cluster.nodes[index].stop_tasks().await;
+            let removal = NodeCommand::Remove { is_forced: true };
+            cluster.change_node(&format!("node-{index}"), removal).await.unwrap();
+        }
+        let set_quota = async |quota_bytes| {
+            cluster.change_node("node-2", NodeCommand::SetQuota { quota_bytes }).await.unwrap();
+        };
+        let [leaving, joining] = [0, 3].map(|index| cluster.nodes[index].member);
+        let (change, group) = (ReplicaSetChange { leaving, joining }, cluster.get_group(GROUP_ID));
+        let request = ChangeRequest { group_id: GROUP_ID, expected_epoch: group.epoch, change };
+        let request = BeginChanges { changes: vec![request] };
+        set_quota(1024).await;
+
+        let result = cluster.0.call_leader(&request).await;
+
+        assert!(matches!(result, Err(ControlError::CatalogFull(_))), "result={result:?}");
+        assert_eq!(cluster.fetch_volume("disk").await.losses, []);
+        assert_eq!(cluster.get_group(GROUP_ID), group);
+        set_quota(1 << 20).await;
+        assert_eq!(cluster.0.call_leader(&request).await.unwrap().results, [Ok(())]);
+        assert_eq!(cluster.fetch_volume("disk").await.losses.len(), 1);
     })
     .await;
 }

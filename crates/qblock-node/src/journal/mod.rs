@@ -148,8 +148,8 @@ impl Journal {
     /// Queues entries that were just merged into the cluster state.
     pub fn append_state(&self, update: &StateUpdate) {
         self.queue_item(&Item::State(&update.clone().into_deltas()));
-        let [new_bytes, replaced_bytes] =
-            [&update.volumes, &update.base_volumes].map(estimate_catalog_bytes);
+        let [new_bytes, replaced_bytes] = [&update.volumes, &update.base_volumes]
+            .map(|volumes| estimate_catalog_bytes(volumes, update.cluster_version));
         self.unmeasured_bytes
             .update(|bytes| Some(bytes? + new_bytes.saturating_sub(replaced_bytes)));
         self.contents.borrow_mut().apply_state(update);
@@ -205,7 +205,8 @@ impl Journal {
         let max_unmeasured_bytes = store.get_max_state_bytes() / 16;
         if self.unmeasured_bytes.get().is_none_or(|bytes| bytes > max_unmeasured_bytes) {
             self.unmeasured_bytes.set(Some(0));
-            let catalog_bytes = estimate_catalog_bytes(state.iter_volumes());
+            let catalog_bytes =
+                estimate_catalog_bytes(state.iter_volumes(), state.cluster_version());
             let state_bytes = state.estimate_map_bytes(group_count) + catalog_bytes;
             let mut contents = Vec::new();
             encode_item(&mut contents, &Item::Contents(&self.contents.borrow()));
@@ -213,20 +214,20 @@ impl Journal {
         }
     }
 
-    /// Compresses a snapshot that exceeds the allocated space, because the filesystem may have no
-    /// more, and every reply waits for the journal.
+    /// Compresses a snapshot that exceeds the allocated space, because the quota or the filesystem may have
+    /// no more, and every reply waits for the journal.
     pub fn write_snapshot(
         &self,
         store: &Store,
         state: &ClusterState,
     ) -> Result<LogSequence, JournalError> {
         let snapshot = self.encode_snapshot(state);
-        match store.replace_journal(snapshot.clone()) {
-            Err(JournalError::SnapshotSpaceRequired { .. }) => {
-                store.replace_journal(compress_snapshot(&snapshot))
-            }
-            result => result,
+        let snapshot_bytes = snapshot.len() as u64;
+        if snapshot_bytes <= store.get_max_state_bytes() {
+            return store.replace_journal(snapshot);
         }
+        store.reserve_state_space(snapshot_bytes);
+        store.replace_journal(compress_snapshot(&snapshot))
     }
 
     fn encode_snapshot(&self, state: &ClusterState) -> Bytes {

@@ -302,6 +302,44 @@ async fn recovers_snapshot_that_exceeds_allocated_space() {
     assert_eq!(recovered.encode_snapshot(&state), journal.encode_snapshot(&state));
 }
 
+#[tokio::test(start_paused = true)]
+async fn stores_set_of_groups_for_each_volume_of_version_4_within_sixteenth_of_quota() {
+    use qblock_protocol::{Loss, LossScope, VolumeEntry, compute_state_space_bytes};
+    let group_ids = (0..1u32 << 16).filter(|index| index.wrapping_pow(3) % 251 < 100);
+    let group_ids = group_ids.map(GroupId::new).collect();
+    let scope = LossScope::Groups { group_ids, group_count: 1 << 16, size_bytes: 1 << 30 };
+    let losses = vec![Loss { scope, attach_epoch: FLOOR }];
+    let volumes = (1..=400).map(|index| VolumeEntry {
+        volume_id: VolumeId::new(index),
+        losses: losses.clone(),
+        ..Default::default()
+    });
+    let volumes = volumes.map(Into::into).collect();
+    let state = ClusterState::from(StateUpdate { volumes, ..Default::default() });
+    let (disk, journal) = (MemoryDisk::new(1), Journal::default());
+    let open_store = async || {
+        let config = StoreConfig::with_slot_count(ClusterId::new(1), 1, 200, 1);
+        Store::open(Rc::new(disk.clone()), config).await.unwrap()
+    };
+    let write_journal = async {
+        let (store, _) = open_store().await;
+        let quota_bytes = store.get_usage().quota_bytes;
+        assert!(journal.encode_snapshot(&state).len() as u64 > quota_bytes / 4);
+        store.reserve_state_space(quota_bytes);
+        store.wait_for_state_space().await.unwrap();
+
+        journal.write_snapshot(&store, &state).unwrap();
+
+        store.flush().await.unwrap();
+        store.wait_for_state_space().await.unwrap();
+        assert!(store.get_max_state_bytes() <= compute_state_space_bytes(quota_bytes));
+    };
+    LocalSet::new().run_until(write_journal).await;
+    disk.crash();
+    let (_, recovery) = LocalSet::new().run_until(open_store()).await;
+    assert!(recover_state(&recovery).unwrap().1 == state);
+}
+
 /// An open bug; see `journal/bugs/rebuild-hangs-upgraded-full-nodes.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "SnapshotSpaceRequired")]

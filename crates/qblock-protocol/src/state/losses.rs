@@ -1,52 +1,11 @@
 //! The blocks of a volume whose latest version may be lost (R21).
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachEpoch, BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, GroupId, LayerId, Record,
+    AttachEpoch, BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, GroupSet, LayerId, Record,
     RecordKind, STRIPE_BYTES, StripeIndex, VolumeEntry, VolumeId, compute_group_id, guard,
 };
-
-/// A sparse bitmap, so its encoding needs at most 1.6 bits for each group of the cluster.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GroupSet {
-    words: BTreeMap<u32, u64>,
-}
-
-impl GroupSet {
-    pub fn contains(&self, group_id: GroupId) -> bool {
-        let (word_index, bit) = locate_bit(group_id);
-        self.words.get(&word_index).is_some_and(|word| word & bit != 0)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.words.is_empty()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = GroupId> {
-        self.words.iter().flat_map(|(&word_index, &word)| {
-            (0..u64::BITS)
-                .filter(move |bit_index| word & (1 << bit_index) != 0)
-                .map(move |bit_index| GroupId::new(word_index.wrapping_mul(u64::BITS) + bit_index))
-        })
-    }
-}
-
-fn locate_bit(group_id: GroupId) -> (u32, u64) {
-    (group_id.get() / u64::BITS, 1 << (group_id.get() % u64::BITS))
-}
-
-impl FromIterator<GroupId> for GroupSet {
-    fn from_iter<I: IntoIterator<Item = GroupId>>(group_ids: I) -> Self {
-        let mut words = BTreeMap::new();
-        for (word_index, bit) in group_ids.into_iter().map(locate_bit) {
-            *words.entry(word_index).or_default() |= bit;
-        }
-        Self { words }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LossScope {

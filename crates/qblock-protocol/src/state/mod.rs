@@ -15,6 +15,7 @@ mod entry;
 mod failure_domain;
 mod gateways;
 mod group;
+mod group_set;
 mod history;
 mod layers;
 mod losses;
@@ -50,8 +51,9 @@ pub use self::gateways::GatewayTable;
 pub use self::group::{
     ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, is_majority,
 };
+pub use self::group_set::{GroupSet, GroupSetTable};
 pub use self::history::HistorySummary;
-pub use self::losses::{GroupSet, Loss, LossScope};
+pub use self::losses::{Loss, LossScope};
 pub use self::node::{Liveness, NodeEntry, NodeMode};
 pub use self::pool::{MirrorCycle, Pool, Pools};
 pub use self::protection::{
@@ -62,8 +64,8 @@ pub use self::schedule::{Schedule, format_name_timestamp};
 pub use self::settings::Settings;
 pub use self::signed::SignedUpdate;
 pub use self::size::{
-    MAX_CATALOG_BYTES, MAX_STATE_BYTES, compute_state_limit_bytes, compute_state_space_bytes,
-    estimate_catalog_bytes,
+    CatalogEstimate, MAX_CATALOG_BYTES, MAX_STATE_BYTES, compute_state_limit_bytes,
+    compute_state_space_bytes, estimate_catalog_bytes,
 };
 pub use self::term::{MirrorTerm, Successor};
 pub use self::update::{HoldExpiries, Revised, StateUpdate};

@@ -9,8 +9,8 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
-    DeletedVolumes, GatewayTable, GroupEntry, NodeEntry, Pools, Revocations, Settings, VolumeDelta,
-    VolumeEntry,
+    DeletedVolumes, GatewayTable, GroupEntry, GroupSetTable, NodeEntry, Pools, Revocations,
+    Settings, VolumeDelta, VolumeEntry,
 };
 use crate::message::control::HoldScope;
 use crate::{ClusterVersion, GroupId, HistoryId, Revision, VersionRange};
@@ -61,6 +61,9 @@ pub struct StateUpdate {
     /// Needs cluster version 5. Only a rebuild of the controllers reads it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub holds: Option<Revised<HoldExpiries>>,
+    /// Needs cluster version 5. Only the binary encoding has it: decoding moves the sets into the entries.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub group_sets: Option<GroupSetTable>,
 }
 
 /// The derived encoding of the fields.
@@ -75,7 +78,9 @@ impl Serialize for StateUpdate {
         if serializer.is_human_readable() {
             return BorrowedFields(self).serialize(serializer);
         }
-        let bytes = Bytes::from(encode_value(&BorrowedFields(self)));
+        let has_table = self.cluster_version >= ClusterVersion::V5;
+        let compact = has_table.then(|| self.extract_group_sets()).flatten();
+        let bytes = Bytes::from(encode_value(&BorrowedFields(compact.as_ref().unwrap_or(self))));
         #[cfg(feature = "synthetic")]
         let bytes = crate::next_version::convert_state_bytes(self.cluster_version, bytes);
         (self.cluster_version, bytes).serialize(serializer)
@@ -85,7 +90,7 @@ impl Serialize for StateUpdate {
 impl<'de> Deserialize<'de> for StateUpdate {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if deserializer.is_human_readable() {
-            return Ok(Fields::deserialize(deserializer)?.0);
+            return Ok(Self { group_sets: None, ..Fields::deserialize(deserializer)?.0 });
         }
         let (cluster_version, bytes) = <(ClusterVersion, Bytes)>::deserialize(deserializer)?;
         let supported = VersionRange::get_supported();
@@ -97,7 +102,10 @@ impl<'de> Deserialize<'de> for StateUpdate {
         }
         #[cfg(feature = "synthetic")]
         let bytes = crate::next_version::convert_state_bytes(cluster_version, bytes);
-        let Fields(update) = decode_value(&bytes).map_err(D::Error::custom)?;
+        let Fields(mut update) = decode_value(&bytes).map_err(D::Error::custom)?;
+        if !update.restore_group_sets() {
+            return Err(D::Error::custom("group_sets does not match the losses of the volumes"));
+        }
         Ok(Self { cluster_version, ..update })
     }
 }

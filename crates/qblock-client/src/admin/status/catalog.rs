@@ -22,7 +22,7 @@ pub struct CatalogSize {
 
 impl CatalogSize {
     pub(super) fn compute(state: &ClusterState, reports: &BTreeMap<NodeId, NodeReport>) -> Self {
-        let catalog_bytes = estimate_catalog_bytes(state.iter_volumes());
+        let catalog_bytes = estimate_catalog_bytes(state.iter_volumes(), state.cluster_version());
         let map_bytes = state.estimate_map_bytes(state.group_count());
         let members = (state.iter_nodes()).filter(|node| {
             node.mode != NodeMode::Removed && state.count_node_groups(node.node_id) > 0
