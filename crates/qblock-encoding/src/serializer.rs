@@ -1,5 +1,6 @@
 //! Writes the tagged encoding. postcard encodes each number, string and byte array.
 
+use postcard::ser_flavors::Flavor;
 use serde::ser::{
     Error as _, SerializeMap, SerializeSeq, SerializeStruct, SerializeStructVariant,
     SerializeTuple, SerializeTupleStruct, SerializeTupleVariant,
@@ -10,13 +11,44 @@ use crate::{Error, positional};
 
 type Result<T = ()> = std::result::Result<T, Error>;
 
+/// The longest encoding of a `u64`.
+const MAX_MASK_BYTES: usize = 10;
+
 pub(crate) struct TaggedSerializer<'a> {
     pub output: &'a mut Vec<u8>,
 }
 
+/// Appends to a vector. Most values take one byte, for which a call of `memcpy` would dominate the time.
+struct VectorOutput<'a>(&'a mut Vec<u8>);
+
+impl Flavor for VectorOutput<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            [first, second] => self.0.extend([first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 impl TaggedSerializer<'_> {
+    #[inline]
     fn write_plain<T: Serialize + ?Sized>(self, value: &T) -> Result<Self> {
-        postcard::to_io(value, &mut *self.output)?;
+        postcard::serialize_with_flavor(value, VectorOutput(self.output))?;
         Ok(self)
     }
 
@@ -24,6 +56,7 @@ impl TaggedSerializer<'_> {
         value.serialize(TaggedSerializer { output: self.output })
     }
 
+    #[inline]
     fn write_length(self, length: Option<usize>) -> Result<Self> {
         self.write_plain(&length.ok_or(postcard::Error::SerializeSeqLengthUnknown)?)
     }
@@ -31,6 +64,7 @@ impl TaggedSerializer<'_> {
 
 macro_rules! serialize_primitives {
     ($($method:ident $type:ty),*) => {$(
+        #[inline]
         fn $method(self, value: $type) -> Result {
             self.write_plain(&value).map(drop)
         }
@@ -64,6 +98,7 @@ impl<'a> Serializer for TaggedSerializer<'a> {
         Ok(())
     }
 
+    #[inline]
     fn serialize_none(self) -> Result {
         self.serialize_bool(false)
     }
@@ -194,6 +229,7 @@ macro_rules! implement_structs {
             type Ok = ();
             type Error = Error;
 
+            #[inline]
             fn serialize_field<T: Serialize + ?Sized>(&mut self, name: &str, value: &T) -> Result {
                 self.mask |= (1u64.checked_shl(self.next_index))
                     .ok_or_else(|| Error::custom(format_args!("{name} is beyond 64 fields")))?;
@@ -201,6 +237,7 @@ macro_rules! implement_structs {
                 self.serializer.write_tagged(value)
             }
 
+            #[inline]
             fn skip_field(&mut self, _: &str) -> Result {
                 self.next_index += 1;
                 Ok(())
@@ -208,8 +245,9 @@ macro_rules! implement_structs {
 
             fn end(self) -> Result {
                 if self.mask != self.written_mask {
-                    let mask = postcard::to_stdvec(&self.mask)?;
-                    self.serializer.output.splice(self.mask_range, mask);
+                    let mut buffer = [0; MAX_MASK_BYTES];
+                    let mask = postcard::to_slice(&self.mask, &mut buffer)?;
+                    self.serializer.output.splice(self.mask_range, mask.iter().copied());
                 }
                 Ok(())
             }

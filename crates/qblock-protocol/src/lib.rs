@@ -41,8 +41,8 @@ pub use qblock_guard::guard;
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
     AccessRefusal, Attachment, AttachmentId, CatalogEstimate, ChangeOutcome, Claim, ClaimState,
-    ClientHistory, ClusterState, DeletedVolumes, DeletionIntent, EntryId, EntryVersion,
-    ExportTarget, FailureDomains, GatewayTable, GroupEntry, GroupSet, GroupSetTable,
+    ClientHistory, ClusterState, DeletedVolumes, DeletionIntent, ENCODED_WRITER_BYTES, EntryId,
+    EntryVersion, ExportTarget, FailureDomains, GatewayTable, GroupEntry, GroupSet, GroupSetTable,
     HistorySummary, HoldExpiries, Holder, InvalidAttachmentId, Liveness, Loss, LossScope,
     MAX_CATALOG_BYTES, MAX_CLONE_DEPTH, MAX_STATE_BYTES, Member, MigrationSource, MirrorCycle,
     MirrorTerm, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, Receive,

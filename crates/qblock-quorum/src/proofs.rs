@@ -19,6 +19,8 @@ pub(crate) struct ProofContents {
     /// The volumes of which it has a delta.
     delta_ids: FxHashSet<EntryId>,
     is_whole: bool,
+    /// Whether it has only selected entries, instead of all changes in a range of revisions.
+    is_selection: bool,
 }
 
 impl ProofContents {
@@ -28,6 +30,7 @@ impl ProofContents {
             versions: update.iter_versions().collect(),
             delta_ids: volume_ids.map(EntryId::Volume).collect(),
             is_whole: update.base_revision == Revision::ZERO && update.revision > Revision::ZERO,
+            is_selection: update.revision == Revision::ZERO,
         }
     }
 }
@@ -38,6 +41,8 @@ pub(crate) struct Proofs {
     updates: FxHashMap<EntryId, Rc<SignedUpdate>>,
     /// The whole entries of the volumes whose proof is a delta.
     base_volumes: FxHashMap<EntryId, Arc<VolumeEntry>>,
+    /// The versions of the volumes whose proof is a selection. It is not saved.
+    selected_versions: FxHashMap<EntryId, EntryVersion>,
     /// Size of the distinct values of `updates`.
     kept_bytes: usize,
     /// Size of the latest whole state.
@@ -57,10 +62,13 @@ pub(crate) struct SavedProofs {
 
 impl Proofs {
     /// Makes `update` the proof of those `versions` that `state` has after merging it.
+    ///
+    /// A range of revisions replaces no selection with the same version of a volume. During a burst of
+    /// changes it has thousands of entries, and each first write would send all of them to a node.
     pub fn insert_update(
         &mut self,
         update: SignedUpdate,
-        ProofContents { versions, delta_ids, is_whole }: ProofContents,
+        ProofContents { versions, delta_ids, is_whole, is_selection }: ProofContents,
         state: &ClusterState,
     ) {
         self.kept_bytes += update.count_bytes();
@@ -69,9 +77,16 @@ impl Proofs {
             self.kept_bytes -= Rc::into_inner(update).as_ref().map_or(0, SignedUpdate::count_bytes);
         };
         for (entry_id, version) in versions {
-            if state.get_version(entry_id) == Some(version) {
+            let is_kept = !is_whole
+                && !is_selection
+                && self.selected_versions.get(&entry_id) == Some(&version);
+            if state.get_version(entry_id) == Some(version) && !is_kept {
                 self.updates.insert(entry_id, update.clone()).map(&mut release_update);
                 if let EntryId::Volume(volume_id) = entry_id {
+                    match is_selection {
+                        true => self.selected_versions.insert(entry_id, version),
+                        false => self.selected_versions.remove(&entry_id),
+                    };
                     match state.get_volume(volume_id).filter(|_| delta_ids.contains(&entry_id)) {
                         Some(volume) => self.base_volumes.insert(entry_id, volume.clone()),
                         None => self.base_volumes.remove(&entry_id),
@@ -83,6 +98,7 @@ impl Proofs {
             (self.updates.extract_if(|&entry_id, _| state.get_version(entry_id).is_none()))
                 .for_each(|(_, update)| release_update(update));
             self.base_volumes.retain(|entry_id, _| self.updates.contains_key(entry_id));
+            self.selected_versions.retain(|entry_id, _| self.updates.contains_key(entry_id));
             self.whole_bytes = update.count_bytes();
         }
         release_update(update);
@@ -219,6 +235,30 @@ mod tests {
 
         (2..4).for_each(|index| client.receive_volumes(index..index + 1, 2, false));
         assert!(client.proofs.needs_whole_state());
+    }
+
+    #[test]
+    fn keeps_selection_until_range_of_revisions_has_later_version() {
+        let mut client = Client::default();
+        let receive_range = |client: &mut Client, revision| {
+            let (base_revision, revision) = (Revision::new(1), Revision::new(revision));
+            let create_volume =
+                |volume_id| Arc::new(VolumeEntry { volume_id, revision, ..Default::default() });
+            let volumes = (0..100).map(VolumeId::new).map(create_volume).collect();
+            let update = StateUpdate { base_revision, revision, volumes, ..Default::default() };
+            let (signed, contents) =
+                (SignedUpdate::new(&update, |_| None), ProofContents::new(&update));
+            client.state.merge(update);
+            client.proofs.insert_update(signed, contents, &client.state);
+            let proofs =
+                client.proofs.select_updates([EntryId::Volume(VolumeId::new(0))].into_iter());
+            proofs[0].decode().volumes.len()
+        };
+        client.receive_volumes(0..1, 5, false);
+
+        let volume_counts = [5, 6].map(|revision| receive_range(&mut client, revision));
+
+        assert_eq!(volume_counts, [1, 100]);
     }
 
     #[test]

@@ -31,7 +31,7 @@ pub struct CertificateAuthority {
 
 impl CertificateAuthority {
     pub fn generate(cluster_id: ClusterId) -> Result<Self, CredentialsError> {
-        let key = KeyPair::generate()?;
+        let PrivateKey(key) = PrivateKey::generate()?;
         let mut parameters = CertificateParams::default();
         let expiry_time = SystemTime::now() + AUTHORITY_LIFETIME;
         set_common_fields(&mut parameters, cluster_id, "qblock certificate authority", expiry_time);
@@ -113,8 +113,9 @@ impl CertificateAuthority {
 pub struct PrivateKey(KeyPair);
 
 impl PrivateKey {
-    /// P-256 is as strong as the key exchange and the cipher, and signs several times faster than
-    /// the default P-384. The controllers' leader signs up to 4,000 updates per second.
+    /// P-256 is as strong as the key exchange and the cipher, and several times faster than
+    /// the default P-384. The controllers' leader signs up to 4,000 updates per second, and each
+    /// handshake and each signed update verifies a signature of the authority.
     pub fn generate() -> Result<Self, CredentialsError> {
         Ok(Self(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?))
     }

@@ -11,8 +11,8 @@ use std::cell::{Cell, Ref, RefCell};
 use bytes::Bytes;
 use qblock_protocol::message::position::StoredPosition;
 use qblock_protocol::{
-    AttachEpoch, ClusterState, ClusterVersion, GroupId, Revision, StateUpdate, VolumeId,
-    estimate_catalog_bytes,
+    AttachEpoch, ClusterState, ClusterVersion, ENCODED_WRITER_BYTES, GroupId, Revision,
+    StateUpdate, VolumeId, estimate_catalog_bytes,
 };
 use qblock_store::{JournalError, LogSequence, Recovery, RecoveryOutcome, Store};
 use tokio::sync::Notify;
@@ -47,6 +47,8 @@ pub(crate) struct Journal {
     needs_snapshot: Cell<bool>,
     /// Upper bound of the growth of the state's estimate since it was last computed, if it was.
     unmeasured_bytes: Cell<Option<u64>>,
+    /// The latest computed estimate.
+    measured_bytes: Cell<u64>,
 }
 
 impl Journal {
@@ -148,10 +150,9 @@ impl Journal {
     /// Queues entries that were just merged into the cluster state.
     pub fn append_state(&self, update: &StateUpdate) {
         self.queue_item(&Item::State(&update.clone().into_deltas()));
-        let [new_bytes, replaced_bytes] = [&update.volumes, &update.base_volumes]
-            .map(|volumes| estimate_catalog_bytes(volumes, update.cluster_version));
-        self.unmeasured_bytes
-            .update(|bytes| Some(bytes? + new_bytes.saturating_sub(replaced_bytes)));
+        // Apart from this, the estimate grows by at most the logged bytes.
+        let new_count = update.volumes.len().saturating_sub(update.base_volumes.len()) as u64;
+        self.unmeasured_bytes.update(|bytes| Some(bytes? + new_count * ENCODED_WRITER_BYTES));
         self.contents.borrow_mut().apply_state(update);
         let previous_version = self.cluster_version.replace(update.cluster_version);
         if previous_version < update.cluster_version {
@@ -202,7 +203,10 @@ impl Journal {
 
     /// Has the store allocate space ahead of the state's growth, which the controllers limit to it.
     pub fn reserve_state_space(&self, store: &Store, state: &ClusterState, group_count: u32) {
-        let max_unmeasured_bytes = store.get_max_state_bytes() / 16;
+        // The store allocates nothing below three quarters of its space.
+        let max_bytes = store.get_max_state_bytes();
+        let max_unmeasured_bytes =
+            (max_bytes / 4 * 3).saturating_sub(self.measured_bytes.get()).max(max_bytes / 16);
         if self.unmeasured_bytes.get().is_none_or(|bytes| bytes > max_unmeasured_bytes) {
             self.unmeasured_bytes.set(Some(0));
             let catalog_bytes =
@@ -210,7 +214,8 @@ impl Journal {
             let state_bytes = state.estimate_map_bytes(group_count) + catalog_bytes;
             let mut contents = Vec::new();
             encode_item(&mut contents, &Item::Contents(&self.contents.borrow()));
-            store.reserve_state_space(state_bytes + contents.len() as u64);
+            self.measured_bytes.set(state_bytes + contents.len() as u64);
+            store.reserve_state_space(self.measured_bytes.get());
         }
     }
 

@@ -64,8 +64,8 @@ pub use self::schedule::{Schedule, format_name_timestamp};
 pub use self::settings::Settings;
 pub use self::signed::SignedUpdate;
 pub use self::size::{
-    CatalogEstimate, MAX_CATALOG_BYTES, MAX_STATE_BYTES, compute_state_limit_bytes,
-    compute_state_space_bytes, estimate_catalog_bytes,
+    CatalogEstimate, ENCODED_WRITER_BYTES, MAX_CATALOG_BYTES, MAX_STATE_BYTES,
+    compute_state_limit_bytes, compute_state_space_bytes, estimate_catalog_bytes,
 };
 pub use self::term::{MirrorTerm, Successor};
 pub use self::update::{HoldExpiries, Revised, StateUpdate};
@@ -227,6 +227,9 @@ impl ClusterState {
                     .zip(chunk.iter().map(|group| **group))
             })
             .filter(|(_, group)| is_changed(group.revision));
+        let mut changed_groups =
+            Vec::with_capacity(if base_revision == Revision::ZERO { self.groups.len() } else { 0 });
+        groups.for_each(|group| changed_groups.push(group));
         StateUpdate {
             cluster_version: self.cluster_version,
             base_revision,
@@ -234,7 +237,7 @@ impl ClusterState {
             settings: is_changed(self.settings.revision).then(|| self.settings.clone()),
             nodes: self.iter_nodes().filter(|node| is_changed(node.revision)).cloned().collect(),
             group_count: self.group_count(),
-            groups: groups.collect(),
+            groups: changed_groups,
             volumes: self
                 .iter_volumes()
                 .filter(|volume| is_changed(volume.revision))

@@ -20,7 +20,7 @@ const QUOTA_PER_STATE_BYTE: u64 = 16;
 /// Covers 16,383 nodes, a million groups and 268 million revisions.
 const ENCODED_GROUP_BYTES: u64 = 19;
 /// A holder and a claim, each with a gateway name of 64 bytes, and the growth of the entry's counters.
-const ENCODED_WRITER_BYTES: u64 = 196;
+pub const ENCODED_WRITER_BYTES: u64 = 196;
 /// A loss of groups without its set, and the growth of the entry's counters and its unclean mark.
 const ENCODED_LOSS_BYTES: u64 = 16;
 

@@ -42,7 +42,9 @@ impl VolumeHistory {
         volume: &VolumeEntry,
         base_revision: Revision,
     ) -> Option<VolumeDelta> {
-        if base_revision < self.first_revision.max(Revision::ZERO.next()) {
+        if volume.snapshots.is_empty()
+            || base_revision < self.first_revision.max(Revision::ZERO.next())
+        {
             return None;
         }
         let changes = self.changes.iter().filter(|&&(revision, _)| revision > base_revision);
