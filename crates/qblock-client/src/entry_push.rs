@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::future::ready;
+use std::iter::once;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,8 +13,8 @@ use futures::stream::FuturesUnordered;
 use qblock_protocol::message::session::{FencePredecessor, PushSignedState};
 use qblock_protocol::timeouts::{CALL_TIMEOUT, MAX_RETRY_DELAY};
 use qblock_protocol::{
-    GroupEntry, GroupId, Liveness, Member, NodeId, NodeMode, SignedUpdate, VolumeEntry, VolumeId,
-    guard, is_majority,
+    GroupEntry, GroupId, Liveness, Member, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT,
+    SignedUpdate, VolumeEntry, VolumeId, guard, is_majority,
 };
 use qblock_quorum::Cluster;
 use tokio::sync::mpsc;
@@ -26,8 +27,11 @@ use crate::shared_call::SharedCall;
 /// Limits the wait for a claim, and a takeover's wait for the nodes that the leader lists as down.
 /// Without it, one unavailable group would delay every failover, and full disks would block every open.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(2);
-/// Time after which a request is sent to all nodes instead of one group.
+/// Time after which a request is sent to further nodes.
 const FALLBACK_DELAY: Duration = Duration::from_millis(500);
+/// Number of groups that a large cluster tries before all nodes. A late reply often means overload, which a
+/// handshake of each gateway thread with each node would multiply.
+const FALLBACK_GROUP_COUNT: usize = 6;
 
 /// Concurrent takeovers share one push.
 #[derive(Default)]
@@ -64,7 +68,9 @@ pub(crate) async fn push_to_any_group(cluster: &Rc<Cluster>, update: SignedUpdat
             (start_pushes(cluster, node_ids, &request, Duration::ZERO), BTreeSet::new());
         while let Some(node_id) = replies.recv().await {
             stored_ids.insert(node_id);
-            if cluster.state().iter_groups().any(|(_, group)| has_majority(group, &stored_ids)) {
+            if stored_ids.len() >= QUORUM_SIZE
+                && cluster.state().iter_groups().any(|(_, group)| has_majority(group, &stored_ids))
+            {
                 return true;
             }
         }
@@ -93,16 +99,30 @@ pub(crate) async fn fence_predecessor(cluster: &Rc<Cluster>, entry: &VolumeEntry
     }
 }
 
-/// Runs `attempt` on the members of a random group, and on all nodes if that fails or is late.
+/// Runs `attempt` on the members of a random group, and on further nodes if that fails or is late.
 async fn try_group_then_all_nodes(
     cluster: &Cluster,
     attempt: impl AsyncFn(Vec<NodeId>) -> bool,
 ) -> bool {
-    let group_index = cluster.generate_random() % u64::from(cluster.state().group_count().max(1));
-    let group = cluster.state().get_group(GroupId::new(group_index as u32)).copied();
-    let member_ids = group.iter().flat_map(|group| group.members).map(|member| member.node_id);
-    timeout(FALLBACK_DELAY, attempt(member_ids.collect())).await == Ok(true)
-        || attempt(list_node_ids(cluster)).await
+    let mut member_ids = Vec::new();
+    let is_large = cluster.state().count_nodes() > 2 * REPLICA_COUNT * FALLBACK_GROUP_COUNT;
+    for added_count in once(1).chain(is_large.then_some(FALLBACK_GROUP_COUNT - 1)) {
+        for _ in 0..added_count {
+            let state = cluster.state();
+            let group_index = cluster.generate_random() % u64::from(state.group_count().max(1));
+            let group = state.get_group(GroupId::new(group_index as u32));
+            let members = group.iter().flat_map(|group| group.members);
+            for Member { node_id, .. } in members {
+                if !member_ids.contains(&node_id) {
+                    member_ids.push(node_id);
+                }
+            }
+        }
+        if timeout(FALLBACK_DELAY, attempt(member_ids.clone())).await == Ok(true) {
+            return true;
+        }
+    }
+    attempt(list_node_ids(cluster)).await
 }
 
 /// Returns whether a majority of every group has stored `updates`.

@@ -56,8 +56,11 @@ impl Leader {
         if undistributed_count < RECORD_STEP_COUNT && intent_revision.is_none() {
             return None;
         }
-        let group_revisions =
-            machine.cluster().iter_groups().map(|(_, group)| self.find_stored_revision(group));
+        // Most groups have the members of the preceding one.
+        let mut previous_members = None;
+        let group_revisions = (machine.cluster().iter_groups())
+            .filter(|(_, group)| previous_members.replace(group.members) != Some(group.members))
+            .map(|(_, group)| self.find_stored_revision(group));
         let revision = group_revisions.max()??;
         let remaining_count = machine.cluster().revision().get().saturating_sub(revision.get());
         let completes_intent = intent_revision.is_some_and(|oldest| oldest <= revision);

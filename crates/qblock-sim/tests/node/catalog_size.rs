@@ -1,14 +1,15 @@
 //! The space that nodes allocate for the catalog, and the size of its changes.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{Heartbeat, PollSession, VolumeCommand};
-use qblock_protocol::message::session::PushState;
+use qblock_protocol::message::session::{PushSignedState, PushState};
 use qblock_protocol::{ClusterState, SignedUpdate, VolumeEntry};
-use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
 use crate::{READER, VOLUME, WRITER, create_options};
@@ -142,5 +143,34 @@ fn reads_from_nodes_that_lack_the_base_of_a_relayed_delta() {
         let result = cluster.read(READER, VOLUME, 0..1).await;
 
         assert_eq!(result.unwrap(), [value]);
+    });
+}
+
+#[test]
+fn offers_new_claim_to_few_further_nodes_if_first_group_is_late() {
+    let options = ClusterOptions { node_slot_counts: vec![100; 40], ..create_options(100, 64) };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        let receivers = Rc::new(RefCell::new(BTreeSet::new()));
+        let observed = receivers.clone();
+        cluster.network().add_observer(move |message| {
+            if message.is_request::<PushSignedState>() {
+                observed.borrow_mut().insert(message.receiver.clone());
+            }
+        });
+        let is_reply = |message: &Message| message.is_reply::<PushSignedState>();
+        let first_reply = cluster.network().wait_for_message(is_reply);
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, is_reply);
+        let release_replies = async {
+            first_reply.await;
+            sleep(Duration::from_millis(700)).await;
+            cluster.network().remove_rule(rule_id);
+        };
+
+        let (result, ()) = tokio::join!(cluster.read(READER, VOLUME, 0..1), release_replies);
+
+        result.unwrap();
+        let node_count = receivers.borrow().len();
+        assert!((4..=21).contains(&node_count), "node_count={node_count}");
     });
 }
