@@ -342,13 +342,14 @@ async fn serves_newer_replaceable_connection_after_write_of_older_one() {
 }
 
 #[tokio::test]
-async fn loses_client_that_closes_without_disconnect_command_only_if_it_negotiated_as_qemu() {
-    for (is_qemu, sends_disconnect) in [(true, false), (true, true), (false, false), (false, true)]
-    {
+async fn loses_client_that_closes_without_disconnect_command_only_if_it_can_reconnect() {
+    let cases = ["qemu", "nbd-client", "fio"].map(|name| [(name, false), (name, true)]);
+    for (name, sends_disconnect) in cases.concat() {
         run_with_server(async |server| {
-            let mut client = match is_qemu {
-                true => RawClient::open_as_qemu(&server.tcp_address, "disk").await,
-                false => RawClient::open_export(&server.tcp_address, "disk").await,
+            let mut client = match name {
+                "qemu" => RawClient::open_as_qemu(&server.tcp_address, "disk").await,
+                "nbd-client" => RawClient::open_export(&server.tcp_address, "disk").await,
+                _ => RawClient::open_as_fio(&server.tcp_address, "disk").await,
             };
             if sends_disconnect {
                 client.send_bytes(&encode_request(CMD_DISC, 0, 0, 0)).await;
@@ -357,7 +358,11 @@ async fn loses_client_that_closes_without_disconnect_command_only_if_it_negotiat
             drop(client);
 
             wait_until(|| !server.losses.borrow().is_empty()).await;
-            assert_eq!(*server.losses.borrow(), [is_qemu && !sends_disconnect]);
+            assert_eq!(
+                *server.losses.borrow(),
+                [name != "fio" && !sends_disconnect],
+                "name={name}"
+            );
         })
         .await;
     }
@@ -366,13 +371,13 @@ async fn loses_client_that_closes_without_disconnect_command_only_if_it_negotiat
 #[tokio::test]
 async fn loses_no_client_whose_loopback_connection_is_reset_but_each_one_at_shutdown() {
     run_with_server(async |server| {
-        let mut client = RawClient::open_export(&server.tcp_address, "disk").await;
+        let mut client = RawClient::open_as_fio(&server.tcp_address, "disk").await;
         client.send_bytes(&encode_write(0, b"x")).await;
         // A close with unread input sends a reset.
         client.socket.read_u8().await.unwrap();
         drop(client);
         wait_until(|| server.losses.borrow().len() == 1).await;
-        let _client = RawClient::open_export(&server.unix_address, "disk").await;
+        let _client = RawClient::open_as_fio(&server.unix_address, "disk").await;
 
         server.shutdown.cancel();
 

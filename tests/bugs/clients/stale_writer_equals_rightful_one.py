@@ -3,6 +3,7 @@
 
 --unlock     A guest is idle since its gateway's restart, and runs through `volume unlock`. It is then replaced.
 --reconnect  A client other than QEMU closes its socket, is replaced, and reconnects by itself.
+             With --kernel, it has no structured replies, like nbd-client.
 --shared     Two guests use one bare name on one gateway.
 --transfer   A second guest uses the transfer that an operator has started for the first.
 """
@@ -12,18 +13,30 @@ import sys
 import nbd
 from local_cluster import LocalCluster, run_test, wait_until
 
+IS_KERNEL_CLIENT = "--kernel" in sys.argv
+
+
+def wait_until_closed(cluster, gateway_name):
+    wait_until(lambda: gateway_name not in cluster.get_volume_info("quickstart")["open_on"], 90)
+
 
 def run_replacement(cluster):
-    wait_until(lambda: not cluster.get_volume_info("quickstart")["open_on"], 90)
-    replacement = cluster.start_qemu(1, "quickstart")
-    replacement.check_command("write -P 2 0 4k")
-    replacement.process.communicate(b"quit\n")
-    wait_until(lambda: not cluster.get_volume_info("quickstart")["open_on"], 90)
+    def write_block():
+        replacement = cluster.start_qemu(1, "quickstart")
+        error = replacement.run_command("write -P 2 0 4k")
+        replacement.process.communicate(b"quit\n")
+        wait_until_closed(cluster, "gateway-1")
+        return error is None
+
+    if not IS_KERNEL_CLIENT:
+        wait_until_closed(cluster, "gateway-0")
+    # The write is refused until the first gateway has noticed the end of its connection.
+    wait_until(write_block, 90)
 
 
 def write_without_disconnection(cluster, value):
     handle = nbd.NBD()
-    handle.set_request_structured_replies(False)
+    handle.set_request_structured_replies(not IS_KERNEL_CLIENT)
     handle.connect_uri(cluster.get_uri(0, "quickstart"))
     try:
         handle.pwrite(bytes([value]) * 4096, 0)

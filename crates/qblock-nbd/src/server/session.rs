@@ -121,6 +121,8 @@ impl<S: ByteStream> Session<S> {
     pub fn has_lost_client(&self) -> bool {
         !self.has_disconnect_command
             && (self.is_interrupted
+                // Linux's `nbd-client` has no structured replies, and can reconnect by itself.
+                || (guard!("W2.kernel-client-is-lost") && !self.parameters.has_structured_replies)
                 || (guard!("W2.reconnecting-client-is-lost") && self.parameters.is_reconnecting))
     }
 

@@ -103,6 +103,14 @@ impl RawClient {
         client
     }
 
+    /// Negotiates structured replies, and no metadata context.
+    pub async fn open_as_fio(address: &Address, export_name: &str) -> Self {
+        let mut client = Self::connect(address).await;
+        client.send_option(OPT_STRUCTURED_REPLY, &[]).await;
+        client.select_export(export_name).await;
+        client
+    }
+
     /// Negotiates as QEMU does. Successful writes still get simple replies.
     pub async fn open_as_qemu(address: &Address, export_name: &str) -> Self {
         let mut client = Self::connect(address).await;
