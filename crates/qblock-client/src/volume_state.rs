@@ -3,8 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use qblock_protocol::{Ballot, BlockIndex, BlockKey, VolumeEntry, VolumeId};
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use crate::RequestCounters;
@@ -34,6 +36,8 @@ pub(crate) struct VolumeState {
     pub size_history: SizeHistory,
     /// Writes and discards that have no result yet.
     pub pending_requests: PendingSet,
+    /// Lets one large discard at a time list the stored blocks.
+    pub large_discard_lock: Arc<Mutex<()>>,
     /// Acknowledged writes that the third member has yet to answer.
     pub pending_replicas: PendingSet,
     /// The highest ballot of each indeterminate write that is not yet resolved (R5).
@@ -57,6 +61,7 @@ impl VolumeState {
             queue: RefCell::new(WriteQueue::new()),
             size_history: SizeHistory::default(),
             pending_requests: PendingSet::default(),
+            large_discard_lock: Arc::default(),
             pending_replicas: PendingSet::default(),
             unresolved_writes: RefCell::default(),
             counters: RefCell::default(),

@@ -218,6 +218,9 @@ impl Listing<'_> {
             else {
                 if is_retry {
                     cluster.start_group_refresh(group_id);
+                    if !matches!(last_error, CallError::Refused(_)) {
+                        cluster.record_missing_quorum(group_id, &last_error);
+                    }
                 }
                 return Err(QuorumError::from_failed_call(group_id, last_error));
             };

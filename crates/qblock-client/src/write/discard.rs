@@ -4,17 +4,18 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::Range;
-use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::{
-    BLOCK_BYTES, BlockIndex, LayerId, MAX_WRITE_STRIPES, STRIPE_BYTES, StripeIndex,
+    BLOCK_BYTES, BlockIndex, LayerId, MAX_WRITE_STRIPES, STRIPE_BYTES, StripeIndex, guard,
 };
 use qblock_quorum::{QuorumError, ReadTarget};
-use tokio::time::{sleep, timeout};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::sleep;
 
 use super::discard_parts::DividedDiscardGuard;
 use super::row_forecast::RowForecast;
@@ -27,6 +28,7 @@ use crate::{RequestStamp, VolumeError};
 const MAX_CONCURRENT_STRIPES: usize = 32;
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const ROW_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One of the volume's pending requests, until its caller and all its started parts have ended.
 struct LargeDiscard {
@@ -35,6 +37,8 @@ struct LargeDiscard {
     stamp: RequestStamp,
     /// Whether a block may have changed.
     is_changed: Cell<bool>,
+    /// Of the volume's `large_discard_lock`.
+    lock_guard: Cell<Option<OwnedMutexGuard<()>>>,
 }
 
 impl Drop for LargeDiscard {
@@ -50,35 +54,74 @@ impl VolumeState {
         stamp: &RequestStamp,
         range: Range<u64>,
     ) -> Result<(), VolumeError> {
-        let earlier_requests = self.pending_requests.wait_for_earlier_operations();
-        let pending_id = self.pending_requests.begin_operation();
-        let (volume, is_changed) = (Rc::clone(self), Cell::new(false));
-        let discard =
-            Rc::new(LargeDiscard { volume, pending_id, stamp: stamp.clone(), is_changed });
+        let awaited_range =
+            guard!("stall.discard-awaits-own-range", range.clone(), else 0..u64::MAX);
+        let earlier_requests = self.pending_requests.wait_for_overlapping_operations(awaited_range);
+        let discard = Rc::new(LargeDiscard {
+            volume: Rc::clone(self),
+            pending_id: self.pending_requests.begin_range_operation(range.clone()),
+            stamp: stamp.clone(),
+            is_changed: Cell::new(false),
+            lock_guard: Cell::new(None),
+        });
         let (cost, first_byte) = (RequestCost::from_discard(1, 0), range.start..range.start + 1);
         drop(self.admit_request(&stamp.handle, cost, &first_byte).await?);
-        // These include the earlier large discards, so only one lists stored blocks at a time.
-        let mut earlier_requests = pin!(earlier_requests);
-        while timeout(QUORUM_CHECK_INTERVAL, &mut earlier_requests).await.is_err() {
-            // Without a quorum, this request's timeout runs beside theirs.
-            let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
-            reader.list_candidates(get_touched_indexes(&range, STRIPE_BYTES)).await?;
+        let acquire_lock = async {
+            earlier_requests.await;
+            Arc::clone(&self.large_discard_lock).lock_owned().await
+        };
+        tokio::select! {
+            biased;
+            guard = acquire_lock => discard.lock_guard.set(Some(guard)),
+            error = self.wait_for_missing_quorum(&range) => return Err(error.into()),
         }
-        // This can end the attachment, so it precedes the guard.
-        self.resolve_indeterminate_writes(&range).await?;
-        drop(self.attachment.discard_gate.lock().await);
-        // Only the holder may discard, even if the range is empty.
-        drop(self.acquire_attachment(&[stamp]).await?);
-        let result = discard.discard_range(range, self.begin_divided_discard()).await;
+        let result = tokio::select! {
+            biased;
+            result = discard.run(range) => result,
+            never = discard.unlock_during_outage() => match never {},
+        };
         result.map_err(
             |error| {
                 if discard.is_changed.get() { error.into_indeterminate() } else { error }
             },
         )
     }
+
+    /// Lets the timeout of a waiting discard run beside those of the earlier requests.
+    async fn wait_for_missing_quorum(&self, range: &Range<u64>) -> QuorumError {
+        let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
+        loop {
+            sleep(QUORUM_CHECK_INTERVAL).await;
+            if let Err(error) =
+                reader.list_candidates(get_touched_indexes(range, STRIPE_BYTES)).await
+            {
+                return error;
+            }
+        }
+    }
 }
 
 impl LargeDiscard {
+    async fn run(self: &Rc<Self>, range: Range<u64>) -> Result<(), VolumeError> {
+        let volume = &self.volume;
+        // This can end the attachment, so it precedes the guard.
+        volume.resolve_indeterminate_writes(&range).await?;
+        drop(volume.attachment.discard_gate.lock().await);
+        // Only the holder may discard, even if the range is empty.
+        drop(volume.acquire_attachment(&[&self.stamp]).await?);
+        self.discard_range(range, volume.begin_divided_discard()).await
+    }
+
+    /// This discard may wait for a group without a majority, which the next one may not need.
+    async fn unlock_during_outage(&self) -> Infallible {
+        loop {
+            sleep(OUTAGE_CHECK_INTERVAL).await;
+            if self.volume.context.cluster.has_outage() && guard!("stall.blocked-discard-unlocks") {
+                self.lock_guard.take();
+            }
+        }
+    }
+
     /// The blocks that can need space are one write, which precedes all others (R2). A partial block
     /// can need a slot, and the tombstone of a block in a lower layer or a parent needs rows.
     async fn discard_range(

@@ -34,5 +34,6 @@ mod requests;
 mod space;
 mod stalls;
 mod support;
+mod unrelated_requests;
 mod write_back;
 mod write_deadline;

@@ -17,24 +17,24 @@ use crate::support::{
     measure_duration, open_as, run_scenario, write_data,
 };
 
-const FAILED_NODES: [&str; 2] = ["node-0", "node-1"];
+pub const FAILED_NODES: [&str; 2] = ["node-0", "node-1"];
 /// Requests of one stripe each, for several times the limit on started requests.
 const REQUEST_COUNT: usize = 40;
 /// With silent members, one call timeout each in the queue, the first attempt and the last one.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(15);
 
-fn create_outage_options() -> ClusterOptions {
+pub fn create_outage_options() -> ClusterOptions {
     ClusterOptions { request_timeout: TIMEOUT, group_count: 64, ..create_options(&[1200; 5]) }
 }
 
-fn count_failed_members(cluster: &Cluster, volume: &Volume, offset: u64) -> usize {
+pub fn count_failed_members(cluster: &Cluster, volume: &Volume, offset: u64) -> usize {
     let group_id = cluster.compute_group_id(get_head_key(cluster, volume, offset));
     let members = cluster.list_member_names(group_id);
     members.iter().filter(|name| FAILED_NODES.contains(&name.as_str())).count()
 }
 
 /// Iterates over the offsets of the stripes with `failed_count` members in `FAILED_NODES`.
-fn iter_offsets(
+pub fn iter_offsets(
     cluster: &Cluster,
     volume: &Volume,
     failed_count: usize,
