@@ -16,7 +16,7 @@ use crate::context::ClientContext;
 use crate::pending_set::PendingSet;
 use crate::read::ReadAhead;
 use crate::shared_call::SharedCall;
-use crate::write::{SizeHistory, WriteQueue, WriteRequest};
+use crate::write::{SizeHistory, WriteQueue, WriteRate, WriteRequest};
 
 pub(crate) struct VolumeState {
     pub context: Rc<ClientContext>,
@@ -34,6 +34,7 @@ pub(crate) struct VolumeState {
     pub read_ahead: Rc<RefCell<ReadAhead>>,
     pub queue: RefCell<WriteQueue<WriteRequest>>,
     pub size_history: SizeHistory,
+    pub write_rate: RefCell<WriteRate>,
     /// Writes and discards that have no result yet.
     pub pending_requests: PendingSet,
     /// Lets one large discard at a time list the stored blocks.
@@ -60,6 +61,7 @@ impl VolumeState {
             read_ahead: Rc::default(),
             queue: RefCell::new(WriteQueue::new()),
             size_history: SizeHistory::default(),
+            write_rate: RefCell::default(),
             pending_requests: PendingSet::default(),
             large_discard_lock: Arc::default(),
             pending_replicas: PendingSet::default(),

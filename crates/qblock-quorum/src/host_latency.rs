@@ -57,6 +57,10 @@ pub(crate) fn compute_third_vote_delay(
     if third_latency > MIN_THIRD_VOTE_DELAY + 3 * voter_latency {
         return None;
     }
+    // A much faster host that has not voted before a slow one is overdue.
+    if elapsed.min(voter_latency) > MIN_THIRD_VOTE_DELAY + 3 * third_latency {
+        return None;
+    }
     // Two early votes do not make the third one late. The upper bound is for a light volume, whose
     // requests are faster than the mean.
     let remaining = (LATE_REPLY_FACTOR * voter_latency.max(third_latency)).saturating_sub(elapsed);
@@ -88,6 +92,12 @@ mod tests {
         assert_eq!(compute_delay(10, 20, 5), Some(30));
         assert_eq!(compute_delay(10, 10, 20), Some(30));
         assert_eq!(compute_delay(2, 100, 100), Some(8));
+    }
+
+    #[test]
+    fn does_not_wait_for_fast_host_after_vote_of_much_slower_one() {
+        assert_eq!(compute_delay(36, 100, 10), Some(144));
+        assert_eq!(compute_delay(37, 100, 10), None);
     }
 
     #[test]

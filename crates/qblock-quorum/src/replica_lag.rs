@@ -1,7 +1,8 @@
 //! What happens to a write whose third member lags: it waits, or that member is skipped.
 //!
-//! A member that keeps up with its partners is never skipped, so a healthy cluster slows its
-//! clients. A slow member is skipped as far as it permits, which bounds its repair debt.
+//! A member that keeps up with its partners slows its clients, and a slow one only the heavy volumes.
+//! Those skip it as far as it permits, which bounds its repair debt. But no write waits longer than
+//! [`MAX_LAG_WAIT`], so that a slow member never stops a volume that a dead one would not.
 
 use std::mem;
 use std::rc::Rc;
@@ -9,7 +10,8 @@ use std::time::Duration;
 
 use qblock_protocol::message::block::{Commit, CommitMark};
 use qblock_protocol::message::lag::{LagReply, ReportLag, SKIP_PERMIT_LIFETIME};
-use qblock_protocol::{GroupEntry, NodeId};
+use qblock_protocol::timeouts::MAX_REPLICA_LAG;
+use qblock_protocol::{GroupEntry, NodeId, guard};
 use qblock_rpc::FlowStatus;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
@@ -24,6 +26,8 @@ const MIN_SLOW_LATENCY: Duration = Duration::from_millis(120);
 const SLOW_LATENCY_FACTOR: u32 = 4;
 /// A healthy node can be slow for less than this, when a burst arrives or its disk pauses.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
+/// Time after its certificate at which a write skips its third copy without a permit.
+const MAX_LAG_WAIT: Duration = Duration::from_secs(2);
 /// Shortest time between two requests for permits, and between two attempts of a waiting write.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// Shortest time between two reports to a node that has stopped answering.
@@ -95,18 +99,20 @@ impl Cluster {
     /// that has not replied. Returns when the volume's lag on that member is within its limit.
     ///
     /// `marks` are those of the write's blocks in one stripe, in order. The member's call may then
-    /// fail with `RpcError::Skipped`.
+    /// fail with `RpcError::Skipped`. `is_light` tells whether the volume writes too little to saturate a node.
     pub async fn limit_replica_lag(
         self: &Rc<Self>,
         connection: &NodeConnection,
         group: &GroupEntry,
         marks: impl Iterator<Item = CommitMark>,
+        is_light: bool,
     ) {
         let status = connection.rpc().get_flow_status();
         let silence = status.silence_start_time.map(|time| time.elapsed()).unwrap_or_default();
         if status.queued_cost > 0 || status.latency.max(silence) > MIN_LAG_LATENCY {
             // Boxed to keep the future of the common case small.
-            Box::pin(self.handle_lagging_member(connection, group, marks.collect())).await;
+            Box::pin(self.handle_lagging_member(connection, group, marks.collect(), is_light))
+                .await;
         }
     }
 
@@ -118,6 +124,7 @@ impl Cluster {
         connection: &NodeConnection,
         group: &GroupEntry,
         marks: Vec<CommitMark>,
+        is_light: bool,
     ) {
         let (first, last) = (marks[0].key, marks[marks.len() - 1].key);
         let (volume_id, block_indexes) =
@@ -130,15 +137,20 @@ impl Cluster {
             // The accept has been sent, and the marks share the packet of the next request.
             marks.into_iter().for_each(|mark| self.queue_write_mark(connection.node_id(), mark, 0));
         }
+        let (reporter, start_time) = (connection.lag_reporter(), Instant::now());
+        let block_count = block_indexes.len() as u32;
+        let deadline = start_time + MAX_LAG_WAIT;
         loop {
             let (status, now) = (connection.rpc().get_flow_status(), Instant::now());
             self.record_slowness(connection, status, group);
             let is_slow = self.is_member_slow(connection.node_id(), status, group);
-            let is_slow = connection.lag_reporter().borrow_mut().confirm_slowness(is_slow, now);
-            let block_count = block_indexes.len() as u32;
-            if is_slow
-                && release.is_some()
-                && connection.lag_reporter().borrow_mut().take_permits(block_count, now)
+            let is_slow = reporter.borrow_mut().confirm_slowness(is_slow, now);
+            let light_wait = (is_light && guard!("flow.light-volume-skips-slow-member"))
+                .then(|| now - start_time);
+            if release.is_some()
+                && ((is_slow && reporter.borrow_mut().take_permits(block_count, now))
+                    || (now >= deadline && guard!("flow.bounded-wait"))
+                    || self.is_wait_useless(connection.node_id(), status, group, light_wait))
             {
                 connection.rpc().skip_third_copies(volume_id, &block_indexes);
                 release = None;
@@ -147,8 +159,9 @@ impl Cluster {
                 status.lag_cost > 0 && status.probe_time.is_some_and(|time| time <= now);
             self.report_lag(connection, is_slow, is_silent);
             let Some(release) = &mut release else { return };
-            let times = [status.probe_time.filter(|&time| time > now), status.stall_time];
-            let wake_time = times.into_iter().flatten().fold(now + REQUEST_INTERVAL, Ord::min);
+            let times = [status.probe_time, Some(deadline)].map(|it| it.filter(|&time| time > now));
+            let times = times.into_iter().chain([status.stall_time]);
+            let wake_time = times.flatten().fold(now + REQUEST_INTERVAL, Ord::min);
             let result = timeout_at(wake_time, release).await;
             self.record_queue_time(volume_id, now.elapsed());
             if result.is_ok() {
@@ -156,6 +169,22 @@ impl Cluster {
             }
             connection.rpc().check_stall(volume_id);
         }
+    }
+
+    /// Returns whether a write's wait would not help a slow member to keep up: its volume is light, or the
+    /// member is late although the windows have limited its load. Silence counts as latency, and so does
+    /// `light_wait`, the time for which the write of a light volume has waited.
+    fn is_wait_useless(
+        &self,
+        node_id: NodeId,
+        mut status: FlowStatus,
+        group: &GroupEntry,
+        light_wait: Option<Duration>,
+    ) -> bool {
+        let silence = status.silence_start_time.map(|time| time.elapsed()).unwrap_or_default();
+        status.latency = status.latency.max(silence).max(light_wait.unwrap_or_default());
+        let is_late = status.latency > MAX_REPLICA_LAG && guard!("flow.late-member-is-skipped");
+        (light_wait.is_some() || is_late) && self.is_member_slow(node_id, status, group)
     }
 
     pub(crate) fn is_member_slow(

@@ -343,7 +343,7 @@ impl VolumeState {
                 self.limit_discard(parts, &mut stripes, needs_all_bases).await;
             }
             if paced_locks.is_some() {
-                split_into_parts(&mut stripes);
+                split_into_parts(&self.context.cluster, &mut stripes);
             }
             split_stripes(&self.context.cluster, &mut stripes);
             Ok(PlannedWrite { attachment, drain_guard: Some(drain_guard), stripes })

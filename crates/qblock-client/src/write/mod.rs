@@ -33,6 +33,7 @@ mod third_member;
 mod unchanged_blocks;
 mod version_cache;
 mod voter_call;
+mod write_rate;
 
 pub(crate) use batch::WriteRequest;
 pub(crate) use node_space::NodeSpaces;
@@ -40,3 +41,4 @@ pub(crate) use pacing::SizeHistory;
 pub(crate) use queue::WriteQueue;
 pub(crate) use space_history::VolumeSpaceHistory;
 pub(crate) use version_cache::VersionCache;
+pub(crate) use write_rate::WriteRate;

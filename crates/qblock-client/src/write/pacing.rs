@@ -10,9 +10,11 @@ use std::task::Waker;
 use std::time::Duration;
 
 use qblock_protocol::{BLOCK_BYTES, STRIPE_BYTES, StripeIndex, guard};
+use qblock_quorum::Cluster;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use super::flow::get_part_bytes;
 use super::plan::{BlockWrite, StripeWrite};
 use super::round::{Round, Voter};
 use crate::block_range::get_touched_indexes;
@@ -98,13 +100,17 @@ fn get_block_index(block: &BlockWrite) -> u32 {
     block.proposal.key.block_index.get()
 }
 
-/// Splits `stripes` into parts of similar payload.
-pub(super) fn split_into_parts(stripes: &mut SmallVec<[StripeWrite; 1]>) {
+/// Splits `stripes` into parts of similar payload, except those with a slow or congested member.
+pub(super) fn split_into_parts(cluster: &Cluster, stripes: &mut SmallVec<[StripeWrite; 1]>) {
     let get_bytes = |block: &BlockWrite| block.proposal.content.count_page_bytes();
     let total_bytes: usize = stripes.iter().flat_map(|blocks| blocks.iter()).map(get_bytes).sum();
     let part_bytes = (total_bytes / MAX_PART_COUNT).max(MIN_PART_BYTES);
     let mut parts = SmallVec::new();
     for blocks in stripes.iter() {
+        if get_part_bytes(cluster, blocks) == usize::MAX && guard!("flow.slow-member-gets-stripe") {
+            parts.push(Rc::clone(blocks));
+            continue;
+        }
         let mut remaining_bytes: usize = blocks.iter().map(get_bytes).sum();
         let (mut start, mut bytes) = (0, 0);
         for (index, block) in blocks.iter().enumerate() {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use qblock_protocol::message::position::AcceptId;
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use super::round::{Round, Voter, VoterStatus};
 use crate::volume_state::VolumeState;
@@ -19,11 +20,18 @@ impl VolumeState {
     /// Returns when `write` may be acknowledged. Call it before this task next yields, so that the
     /// third copies are marked as such before a later version is queued behind them.
     pub(super) async fn finish_write(self: &Rc<Self>, write: CommittedWrite) {
+        let block_count = write.rounds.iter().map(|round| round.blocks.len()).sum();
+        let node_count = self.context.cluster.state().count_nodes();
+        let is_light =
+            self.write_rate.borrow_mut().begin_write(block_count, node_count, Instant::now());
         match &write.rounds[..] {
-            [round] => round.limit_replica_lag().await,
+            [round] => round.limit_replica_lag(is_light).await,
             // Boxed to keep the future of the common case small.
-            rounds => _ = Box::pin(join_all(rounds.iter().map(Round::limit_replica_lag))).await,
+            rounds => {
+                _ = Box::pin(join_all(rounds.iter().map(|it| it.limit_replica_lag(is_light)))).await
+            }
         }
+        self.write_rate.borrow_mut().end_write(Instant::now());
         write.rounds.into_iter().for_each(|round| self.add_late_round(round));
     }
 

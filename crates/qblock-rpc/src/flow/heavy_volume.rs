@@ -14,7 +14,7 @@ pub(super) const LIGHT_TARGET_DELAY: Duration = Duration::from_millis(1);
 /// A volume is light while the heaviest one causes this multiple of its cost.
 const HEAVY_COST_FACTOR: usize = 8;
 /// The window that light volumes leave to a heavy one. It keeps about half of its throughput.
-const MIN_WINDOW_BYTES: usize = 512 << 10;
+pub(super) const MIN_WINDOW_BYTES: usize = 512 << 10;
 /// A volume's recent cost is that of about this many intervals.
 const RECENT_INTERVAL_COUNT: usize = 8;
 /// The window grows by this fraction in each interval in which no light volume is active.

@@ -36,11 +36,13 @@ struct Interval {
     /// Jitter delays some replies, and only a standing queue delays all.
     min_time: Duration,
     peak_cost: usize,
+    /// Whether the connection has been without requests. The delay then has another cause than its queue.
+    was_idle: bool,
 }
 
 impl Interval {
     fn new(start_time: Instant) -> Self {
-        Self { start_time, min_time: Duration::MAX, peak_cost: 0 }
+        Self { start_time, min_time: Duration::MAX, peak_cost: 0, was_idle: false }
     }
 }
 
@@ -75,6 +77,10 @@ impl PathWindow {
         self.window.restart();
     }
 
+    pub fn record_idleness(&mut self) {
+        self.interval.was_idle = guard!("flow.idle-path-keeps-window");
+    }
+
     /// Adds to a granted window the requests that are in transit, and so occupy no node.
     pub fn extend_grant(&self, granted_bytes: usize) -> usize {
         let transit_seconds = (self.transit_seconds - LOCAL_TRANSIT_SECONDS).max(0.0);
@@ -93,7 +99,8 @@ impl PathWindow {
         if sample.send_time >= interval.start_time
             && now >= interval.start_time + MIN_ADJUSTMENT_INTERVAL
         {
-            let delay = interval.min_time - self.base_time;
+            let max_delay = if interval.was_idle { TARGET_DELAY } else { Duration::MAX };
+            let delay = (interval.min_time - self.base_time).min(max_delay);
             // A short pause of the senders empties the queue, and does not show that the path is faster.
             let delay = delay.max(mem::replace(&mut self.previous_delay, delay).min(TARGET_DELAY));
             self.window.min_bytes =

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::Feedback;
+use super::heavy_volume::MIN_WINDOW_BYTES as MIN_HEAVY_WINDOW_BYTES;
 use super::path::{PathSample, PathWindow};
 use super::volume_queue::{LagTicket, QueuedRequest, VolumeQueue};
 use super::window::INITIAL_WINDOW_BYTES;
@@ -38,6 +39,8 @@ const MAX_LAG_BYTES: usize = 64 << 20;
 /// A node has stalled once it is silent for this multiple of its latency, and for the minimum.
 const STALL_LATENCY_FACTOR: u32 = 4;
 const MIN_STALL_TIME: Duration = Duration::from_millis(25);
+/// A write that is still required after this time is unlikely to become a third copy.
+const EXTRA_REQUEST_DELAY: Duration = Duration::from_millis(25);
 /// A request delays the next by this time for each multiple of the window beyond two that it costs.
 const PACING_PERIOD: Duration = Duration::from_millis(10);
 const MAX_PACING_DELAY: Duration = Duration::from_millis(250);
@@ -121,7 +124,10 @@ pub(crate) struct Scheduler<T> {
     is_shared: bool,
     /// Volumes with a backlog send nothing before this time.
     pacing_time: Instant,
-    is_timer_running: bool,
+    timer_time: Option<Instant>,
+    /// The queued writes that were their volume's only required request, with the time from which they
+    /// need no window. The earliest is first.
+    lone_requests: VecDeque<(Instant, VolumeId, u64)>,
     /// Set while nothing may be sent, to the start of that period.
     suspension_time: Option<Instant>,
     scheduled_cost: usize,
@@ -148,6 +154,8 @@ struct Volume<T> {
     sent_count: u64,
     /// Set until a request has waited in the queue.
     is_new: bool,
+    /// The latest request that was sent beyond the windows because it had waited alone.
+    extra_call_id: Option<u64>,
 }
 
 /// The order in which volumes are served.
@@ -182,6 +190,7 @@ impl<T> Default for Volume<T> {
             ready_key: None,
             sent_count: 0,
             is_new: true,
+            extra_call_id: None,
         }
     }
 }
@@ -201,7 +210,8 @@ impl<T> Scheduler<T> {
             is_degraded: false,
             is_shared: false,
             pacing_time: now,
-            is_timer_running: false,
+            timer_time: None,
+            lone_requests: VecDeque::new(),
             suspension_time: None,
             scheduled_cost: 0,
             unscheduled_cost: 0,
@@ -261,6 +271,9 @@ impl<T> Scheduler<T> {
         if self.get_silence_start().is_some_and(|time| now >= time + self.get_stall_duration()) {
             self.path.restart();
         }
+        if self.volumes.is_empty() {
+            self.path.record_idleness();
+        }
         let has_connection_window = self.ready_volumes.is_empty() && self.has_window(1);
         let volume = self.volumes.entry(volume_id).or_default();
         let is_scheduled = has_connection_window
@@ -273,21 +286,29 @@ impl<T> Scheduler<T> {
             self.record_transmission(call_id, &demand, is_scheduled, now);
             return Some(message);
         }
+        if demand.is_write()
+            && !volume.queue.is_awaited()
+            && guard!("flow.lone-request-needs-no-window")
+        {
+            self.lone_requests.push_back((now + EXTRA_REQUEST_DELAY, volume_id, call_id));
+        }
         volume.queue.push_request(call_id, demand, message, now);
         self.queued_cost += cost;
         self.update_volume(volume_id);
         self.send_queued_requests(now);
+        self.send_lone_requests(now);
         None
     }
 
     /// Returns the payload beyond which the volume should split a write into several requests.
     ///
-    /// A volume without a queue on a slow node sends whole stripes, because each further round trip
-    /// would take as long as the first.
+    /// A volume that does not yet wait for a slow or congested node sends it whole stripes. The windows
+    /// would admit one part in each round trip, and each of those takes as long as the first.
     pub fn get_part_bytes(&self, volume_id: VolumeId) -> usize {
-        let has_queue = self.volumes.get(&volume_id).is_some_and(|volume| !volume.queue.is_empty());
+        let is_waiting = self.volumes.get(&volume_id).is_some_and(|it| it.queue.is_awaited());
+        let is_congested = self.granted_bytes < MIN_HEAVY_WINDOW_BYTES;
         match self.granted_bytes {
-            _ if !has_queue && self.latency >= MIN_STALL_TIME => usize::MAX,
+            _ if !is_waiting && (is_congested || self.latency >= MIN_STALL_TIME) => usize::MAX,
             ..INITIAL_WINDOW_BYTES => MIN_PART_BYTES,
             granted_bytes => granted_bytes,
         }
@@ -333,8 +354,9 @@ impl<T> Scheduler<T> {
     }
 
     pub fn handle_timer(&mut self, now: Instant) {
-        self.is_timer_running = false;
+        self.timer_time = None;
         self.send_queued_requests(now);
+        self.send_lone_requests(now);
     }
 
     /// Removes a request from its queue, if it is still there.
@@ -494,10 +516,7 @@ impl<T> Scheduler<T> {
             let volume_id = key.volume_id;
             let volume = self.volumes.get_mut(&volume_id).expect("a ready volume has an entry");
             if now < self.pacing_time && (key.is_deferred || !volume.is_new) {
-                if !mem::replace(&mut self.is_timer_running, true) {
-                    self.actions.push_back(SchedulerAction::StartTimer(self.pacing_time));
-                }
-                return;
+                return self.start_timer(self.pacing_time);
             }
             self.ready_volumes.remove(&key);
             self.virtual_time = self.virtual_time.max(key.finish_tag);
@@ -507,16 +526,50 @@ impl<T> Scheduler<T> {
             volume.sent_count += 1;
             let prefers_oldest = volume.sent_count.is_multiple_of(COPY_TURN_PERIOD);
             let request = volume.queue.pop_request(prefers_oldest).expect("it has a request");
-            volume.in_flight_cost += request.demand.compute_cost();
-            self.record_removal(&request);
-            self.record_transmission(request.call_id, &request.demand, true, now);
-            let member_count = if request.demand.is_write() { REPLICA_COUNT } else { QUORUM_SIZE };
-            *self.totals.queue_times.entry(volume_id).or_default() +=
-                (request.quorum_time.unwrap_or(now) - request.submit_time) / member_count as u32;
-            self.actions.push_back(SchedulerAction::Send(request.message));
-            self.actions.extend(request.follower.map(SchedulerAction::Send));
-            self.update_volume(volume_id);
+            self.send_request(request, now);
         }
+    }
+
+    /// A volume that needs the node for one write would otherwise wait a round trip for its own third
+    /// copies, or for other volumes. It has one such request in flight, and those that must precede it.
+    fn send_lone_requests(&mut self, now: Instant) {
+        while let Some(&(time, volume_id, call_id)) = self.lone_requests.front() {
+            if now < time {
+                return self.start_timer(time);
+            }
+            self.lone_requests.pop_front();
+            while self.suspension_time.is_none()
+                && self.scheduled_cost < self.max_window_bytes
+                && let Some(volume) = self.volumes.get_mut(&volume_id)
+                && volume.extra_call_id.is_none_or(|id| !self.sent_requests.contains_key(&id))
+                && let Some(request) = volume.queue.pop_for_lone_request(call_id)
+            {
+                volume.extra_call_id = Some(call_id);
+                self.send_request(request, now);
+            }
+        }
+    }
+
+    fn start_timer(&mut self, time: Instant) {
+        if self.timer_time.is_none_or(|timer_time| time < timer_time) {
+            self.timer_time = Some(time);
+            self.actions.push_back(SchedulerAction::StartTimer(time));
+        }
+    }
+
+    /// `request` has left its queue.
+    fn send_request(&mut self, request: QueuedRequest<T>, now: Instant) {
+        let volume_id = request.demand.volume_id;
+        let volume = self.volumes.get_mut(&volume_id).expect("a queued request has its volume");
+        volume.in_flight_cost += request.demand.compute_cost();
+        self.record_removal(&request);
+        self.record_transmission(request.call_id, &request.demand, true, now);
+        let member_count = if request.demand.is_write() { REPLICA_COUNT } else { QUORUM_SIZE };
+        *self.totals.queue_times.entry(volume_id).or_default() +=
+            (request.quorum_time.unwrap_or(now) - request.submit_time) / member_count as u32;
+        self.actions.push_back(SchedulerAction::Send(request.message));
+        self.actions.extend(request.follower.map(SchedulerAction::Send));
+        self.update_volume(volume_id);
     }
 
     /// Returns the ready volume that is served next.

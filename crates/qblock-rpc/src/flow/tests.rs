@@ -381,3 +381,47 @@ fn lowers_window_of_connection_whose_node_has_stalled() {
 
     assert_eq!(connection.scheduler.get_status().path_window_bytes, MIB);
 }
+
+#[test]
+fn keeps_window_of_idle_connection_whose_single_requests_are_late() {
+    let mut connection = Connection::new(usize::MAX);
+
+    for milliseconds in [1, 200, 200, 200] {
+        connection.now += 1000 * MILLISECOND;
+        connection.submit_request(create_write(1, 0, PAGE_BYTES));
+        connection.now += milliseconds * MILLISECOND;
+        connection.answer_request(MIB);
+    }
+
+    assert!(connection.scheduler.get_status().path_window_bytes >= MIB);
+}
+
+#[test]
+fn sends_whole_stripes_to_congested_node_unless_volume_waits_for_it() {
+    let (mut connection, volume_id) = (Connection::new(usize::MAX), VolumeId::new(1));
+    connection.submit_request(create_write(1, 0, PAGE_BYTES));
+    connection.answer_request(PAGE_BYTES);
+    (0..2).for_each(|index| _ = connection.submit_third_copy(create_write(1, index, MIB)));
+    assert_eq!(connection.scheduler.get_part_bytes(volume_id), usize::MAX);
+
+    connection.submit_request(create_write(1, 2, MIB));
+
+    assert!(connection.scheduler.get_part_bytes(volume_id) < MIB);
+}
+
+#[test]
+fn sends_one_lone_required_write_beyond_windows_after_delay() {
+    let mut connection = Connection::new(usize::MAX);
+    (0..3).for_each(|index| _ = connection.submit_third_copy(create_write(1, index, 512 * KIB)));
+    let mut wait_for_request = |block_index| {
+        connection.submit_request(create_write(1, block_index, PAGE_BYTES));
+        connection.now += 25 * MILLISECOND;
+        assert_eq!(connection.timer_time, Some(connection.now));
+        connection.scheduler.handle_timer(connection.now);
+        connection.perform_actions();
+    };
+
+    [2, 3].into_iter().for_each(&mut wait_for_request);
+
+    assert_eq!(connection.sent_ids, [0, 1, 2, 3]);
+}

@@ -118,6 +118,13 @@ impl<T> VolumeQueue<T> {
         Some(request)
     }
 
+    /// If `call_id` is the only request for which anything waits, removes it or a write that must precede it.
+    pub fn pop_for_lone_request(&mut self, call_id: u64) -> Option<QueuedRequest<T>> {
+        let required = self.requests.iter().rfind(|request| request.quorum_time.is_none())?;
+        let is_alone = self.required_count == 1 && self.waiting_writes.is_empty();
+        (is_alone && required.call_id == call_id).then(|| self.pop_request(false))?
+    }
+
     /// Returns whether an acknowledgement has waited for third copies longer than any required request.
     fn has_older_waiting_write(&self) -> bool {
         self.waiting_writes.front().is_some_and(|write| {

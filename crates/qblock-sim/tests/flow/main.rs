@@ -5,4 +5,5 @@ mod hazards;
 mod limits;
 mod load;
 mod overload;
+mod slow_member;
 mod splitting;
