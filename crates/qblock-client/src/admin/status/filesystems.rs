@@ -24,10 +24,14 @@ pub(super) fn divide_shared_filesystems(reports: &mut BTreeMap<NodeId, NodeRepor
             .map_or(0, |lacking_bytes| lacking_bytes as u64);
         let used_bytes = space.get_used_bytes().clamp(1, space.capacity_bytes.max(1));
         if lacking_bytes > 0 {
+            let write_limit = space.write_limit_bytes as f64 / space.capacity_bytes.max(1) as f64;
             space.capacity_bytes =
                 space.capacity_bytes.saturating_sub(lacking_bytes).max(used_bytes);
-            space.write_limit_bytes = space.write_limit_bytes.saturating_sub(lacking_bytes);
-            space.available_bytes = space.available_bytes.saturating_sub(lacking_bytes);
+            space.write_limit_bytes = (space.capacity_bytes as f64 * write_limit).round() as u64;
+            // The table's rows can limit the available space to far less than the free slots.
+            let admitted_bytes = space.required_bytes.saturating_add(space.reserved_bytes);
+            space.available_bytes =
+                space.available_bytes.min(space.write_limit_bytes.saturating_sub(admitted_bytes));
         }
     }
 }
@@ -38,20 +42,38 @@ mod tests {
 
     use super::{NodeId, NodeReport, divide_shared_filesystems};
 
+    /// Each node has a capacity of 250 and a write limit of 240, of which 10 are required.
+    fn list_available_bytes(filesystems: &[(u64, u64)], available_bytes: u64) -> Vec<u64> {
+        let reports = filesystems.iter().map(|&(id, free_bytes)| NodeReport {
+            filesystem: Some(FilesystemReport { id, free_bytes, growth_bytes: 240 }),
+            space: SpaceReport {
+                capacity_bytes: 250,
+                write_limit_bytes: 240,
+                required_bytes: 10,
+                available_bytes,
+                ..Default::default()
+            },
+            ..NodeReport::default()
+        });
+        let mut reports = (0..).map(NodeId::new).zip(reports).collect();
+        divide_shared_filesystems(&mut reports);
+        reports.values().map(|report| report.space.available_bytes).collect()
+    }
+
     #[test]
     fn counts_free_space_of_each_filesystem_once() {
-        let create_report = |id, free_bytes| NodeReport {
-            filesystem: Some(FilesystemReport { id, free_bytes, growth_bytes: 240 }),
-            space: SpaceReport { capacity_bytes: 250, available_bytes: 230, ..Default::default() },
-            ..NodeReport::default()
-        };
-        let reports = [(1, 240), (1, 240), (1, 240), (2, 240), (3, 480), (3, 500)]
-            .map(|(id, free_bytes)| create_report(id, free_bytes));
-        let mut reports = (0..).map(NodeId::new).zip(reports).collect();
+        let filesystems = [(1, 240), (1, 240), (1, 240), (2, 240), (3, 480), (3, 500)];
 
-        divide_shared_filesystems(&mut reports);
+        assert_eq!(list_available_bytes(&filesystems, 230), [76, 76, 76, 230, 230, 230]);
+    }
 
-        let available_bytes = reports.values().map(|report| report.space.available_bytes);
-        assert_eq!(Vec::from_iter(available_bytes), [70, 70, 70, 230, 230, 230]);
+    #[test]
+    fn keeps_available_space_that_fits_in_share_of_filesystem() {
+        assert_eq!(list_available_bytes(&[(1, 240); 3], 50), [50; 3]);
+    }
+
+    #[test]
+    fn leaves_space_to_each_of_many_nodes_on_one_filesystem() {
+        assert_eq!(list_available_bytes(&[(1, 240); 40], 230), [5; 40]);
     }
 }
