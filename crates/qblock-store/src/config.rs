@@ -12,6 +12,10 @@ const MIB: u64 = 1 << 20;
 const MAX_LOAD_THREADS: u64 = 8;
 /// A group's map entry, and its share of the node entries and the catalog.
 const SNAPSHOT_BYTES_PER_GROUP: u64 = 32;
+/// The same with thousands of volumes, which applies as far as an area takes this part of the quota.
+/// A state that outgrows the areas needs two files of twice its size in addition to them.
+const LARGE_SNAPSHOT_BYTES_PER_GROUP: u64 = 56;
+const QUOTA_BYTES_PER_AREA_BYTE: u64 = 90;
 
 /// Parameters of [`Store::open`](crate::Store::open).
 #[derive(Clone, Debug)]
@@ -51,11 +55,14 @@ pub struct StoreConfig {
 impl StoreConfig {
     /// Returns the production defaults for `quota_bytes`.
     pub fn new(cluster_id: ClusterId, group_count: u32, quota_bytes: u64, seed: u64) -> Self {
-        // Log, snapshot areas and record table take under 10 MiB of 256 MiB and 1% from 8 GiB up.
+        // Log, snapshot areas and record table take under 12 MiB of 256 MiB and 1% from 8 GiB up.
         let small_log_bytes = (quota_bytes / 64).clamp(MIB, 32 * MIB);
         let log_bytes = (quota_bytes / 320).clamp(small_log_bytes, 256 * MIB) / MIB * MIB;
         let map_bytes = (u64::from(group_count) * SNAPSHOT_BYTES_PER_GROUP).min(quota_bytes / 8);
         let small_area_bytes = (quota_bytes / 32).clamp(MIB, 2 * MIB).max(map_bytes);
+        let large_map_bytes = (u64::from(group_count) * LARGE_SNAPSHOT_BYTES_PER_GROUP)
+            .min(quota_bytes / QUOTA_BYTES_PER_AREA_BYTE);
+        let area_bytes = (quota_bytes / 4096).min(64 * MIB).max(small_area_bytes) / MIB * MIB;
         let compute_step_slots =
             |divisor: u64| (quota_bytes / divisor / BLOCK_BYTES as u64).clamp(16, 1024) as u32;
         Self {
@@ -65,8 +72,7 @@ impl StoreConfig {
             seed,
             log_bytes,
             max_borrowed_slots: ((quota_bytes / 8).min(256 * MIB) / BLOCK_BYTES as u64) as u32,
-            snapshot_area_bytes: (quota_bytes / 4096).min(64 * MIB).max(small_area_bytes) / MIB
-                * MIB,
+            snapshot_area_bytes: area_bytes.max(large_map_bytes / (64 * KIB) * (64 * KIB)),
             reserve_share_slots: 32,
             growth_step_slots: compute_step_slots(128),
             max_growth_step_slots: compute_step_slots(32),

@@ -372,6 +372,22 @@ fn keeps_default_metadata_within_its_budget() {
 }
 
 #[test]
+fn admits_new_blocks_for_92_percent_of_small_quota_beside_default_map_and_3000_volumes() {
+    for quota_mebibytes in [256, 320, 512, 1024] {
+        run_test(async {
+            let config = StoreConfig::new(ClusterId::ZERO, 65_536, quota_mebibytes << 20, 1);
+            let (store, _) = open_store(&MemoryDisk::new(1), config).await;
+
+            store.reserve_state_space(65_536 * 19 + 600 * 150 + 3000 * 270);
+
+            let limit_mebibytes = f64::from(store.get_slot_limit(SpaceClass::NewBlock)) / 16.0;
+            let fill = limit_mebibytes / quota_mebibytes as f64;
+            assert!(fill >= 0.923, "fill={fill} quota_mebibytes={quota_mebibytes}");
+        });
+    }
+}
+
+#[test]
 fn admits_last_new_blocks_while_overwrites_occupy_their_share() {
     run_test(async {
         let (store, _disk) = create_store(32).await;
