@@ -27,14 +27,8 @@ In the same scenario, the moves ended 28 s after the first `ENOSPC`. The fill th
 
 In a cluster that stays above 94.6%, a node that has spent its budget refuses new blocks although others are slightly emptier. The replica sets still double before the moves end.
 
-## Still open
-
-A down node's copies still wait for the grace period. Admitting an early replacement into the kept slots restored all 648 groups of two stopped nodes within 12 s on real processes.
-But `keeps_space_from_new_blocks_for_copies_of_node_within_grace_period` then ended with two groups that fit nowhere, and with four when the receivers could fill up to the repair limit.
-Five nodes were above 97%, and the sixth had 93% and kept 20 slots that no relocation may use. So that change was left out (`experiments/early-replacement.patch`, which also has the landed budget); the last groups need a relocation that makes room for them.
-The measurement above included it, without effect, since no node was down. Relocations can also still take all joins of a receiver, until their senders learn of the replacement.
-
 ## Tests
 
 `stops_relocating_in_full_cluster_that_gains_nothing_until_node_has_ample_space` and `relocation_budget` in the node's planner. The wait for replacements has no test.
-`replaces_down_node_of_full_cluster_within_grace_period_in_space_kept_for_it` in the simulator's membership tests is expected to fail.
+
+Two parts were fixed later: the [refused offers](full-cluster-repeats-refused-offers.md), and the [wait for the grace period](full-cluster-waits-for-grace-period.md).

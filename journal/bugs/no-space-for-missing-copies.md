@@ -27,9 +27,9 @@ filled just before the node failed. A new leader decides again from the free spa
 
 ## A large group
 
-The kept space is spread over all nodes, but a group moves as a whole. If a large one is replaced last, it fits nowhere. This is open; no fix was attempted.
+The kept space is spread over all nodes, but a group moves as a whole. If a large one is replaced last, it fits nowhere. One node now [frees the space for it](last-groups-fit-nowhere.md).
 It showed in a trial in which all simulated clients stored witnesses: `planner::keeps_space_from_new_blocks_for_copies_of_removed_node` then failed for 3 of 31 seeds,
-and for 1 of 61 without that step. `keeps_space_for_large_group_of_removed_node` is the expected failure.
+and for 1 of 61 without that step. `keeps_space_for_large_group_of_removed_node` reproduces it.
 With 48 added blocks it depended on the message order: in one run the emptiest node had 53 slots below its repair limit, and the group needed 52.
 With 144 the bug showed for 15 of 15 seeds, and no node had more than 101 such slots.
 

@@ -2,14 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::time::Duration;
 
 use qblock_protocol::message::control::{NodeReport, SpaceReport};
 use qblock_protocol::{
     ClusterState, FailureDomains, Liveness, Member, NodeEntry, NodeId, NodeMode, REPLICA_COUNT,
+    guard,
 };
 
 /// The other nodes start to keep space for a node that is down only if they have this fraction more.
 const HEADROOM_DIVISOR: u128 = 4;
+/// Receivers are full once less than one in this many bytes of their write limits is left for new blocks.
+const FULL_DIVISOR: u128 = 40;
+/// In a full cluster, a node whose copies have no space kept for them gets this part of the grace period.
+const GRACE_PERIOD_DIVISOR: u32 = 5;
 
 /// The failure domains for whose nodes, which are down, the others keep space.
 #[derive(Default)]
@@ -17,6 +23,32 @@ pub(crate) struct Coverage {
     domains: BTreeSet<String>,
     /// The nodes that were not up. Any change of them changes the copies and their receivers.
     absent_ids: Vec<NodeId>,
+    /// The nodes that are down, and whose receivers have been full at some time since.
+    urgent_ids: BTreeSet<NodeId>,
+}
+
+impl Coverage {
+    /// Returns the silence after which `node` is replaced.
+    ///
+    /// A full cluster cannot relocate the groups of a node that is down, and its guests compete with
+    /// the missing copies for each slot. If space is kept for those, restoring them takes no more.
+    /// Otherwise the replacement refuses all new blocks, so a short restart is still awaited.
+    pub fn select_grace_period(&self, state: &ClusterState, node: &NodeEntry) -> Duration {
+        let grace_period = state.settings().replacement_grace_period;
+        if !self.urgent_ids.contains(&node.node_id) || !guard!("R18.full-cluster-replaces-early") {
+            return grace_period;
+        }
+        let domain = get_domain(node, FailureDomains::new(state).are_racks_distinct());
+        if self.domains.contains(domain) {
+            Duration::ZERO
+        } else {
+            grace_period / GRACE_PERIOD_DIVISOR
+        }
+    }
+}
+
+fn get_domain(node: &NodeEntry, are_racks_distinct: bool) -> &String {
+    if are_racks_distinct { &node.rack } else { &node.host }
 }
 
 /// Returns the bytes that each node must keep free from new blocks and relocations.
@@ -43,7 +75,11 @@ pub(crate) fn assign_missing_copies<'a>(
     let mut assigned_bytes = BTreeMap::new();
     let absent_nodes = state.iter_nodes().filter(|node| node.liveness != Liveness::Up);
     let absent_ids = absent_nodes.map(|node| node.node_id).collect();
-    let previous = mem::replace(coverage, Coverage { domains: BTreeSet::new(), absent_ids });
+    let down_nodes = || state.iter_nodes().filter(|node| node.liveness == Liveness::Down);
+    let down_ids = down_nodes().map(|node| node.node_id);
+    let urgent_ids = down_ids.filter(|node_id| coverage.urgent_ids.contains(node_id)).collect();
+    let previous =
+        mem::replace(coverage, Coverage { domains: BTreeSet::new(), absent_ids, urgent_ids });
     let previous_domains =
         if previous.absent_ids == coverage.absent_ids { previous.domains } else { BTreeSet::new() };
     if missing_bytes.is_empty() {
@@ -56,8 +92,7 @@ pub(crate) fn assign_missing_copies<'a>(
     let count_free_bytes =
         |space: SpaceReport| space.write_limit_bytes.saturating_sub(space.required_bytes);
     let are_racks_distinct = FailureDomains::new(state).are_racks_distinct();
-    let get_domain =
-        |node: &NodeEntry| if are_racks_distinct { node.rack.clone() } else { node.host.clone() };
+    let get_domain = |node: &NodeEntry| get_domain(node, are_racks_distinct).clone();
 
     // By failure domain, so that the loss of a rack takes one pass over the receivers.
     let mut remaining_bytes = BTreeMap::<String, u64>::new();
@@ -106,7 +141,14 @@ pub(crate) fn assign_missing_copies<'a>(
             && (previous_domains.contains(&domain) || needed_bytes <= total_bytes)
         {
             size_bytes = covered_bytes;
-            coverage.domains.insert(domain);
+            coverage.domains.insert(domain.clone());
+        }
+        let limit_bytes: u128 = (free_bytes.iter())
+            .map(|(node_id, _)| u128::from(receivers[node_id].1.write_limit_bytes))
+            .sum();
+        if total_bytes.saturating_sub(size_bytes.into()) < limit_bytes / FULL_DIVISOR {
+            let nodes = down_nodes().filter(|node| get_domain(node) == domain);
+            coverage.urgent_ids.extend(nodes.map(|node| node.node_id));
         }
         for (node_id, free) in free_bytes.into_iter().filter(|&(_, free)| free > 0) {
             let share_bytes = (u128::from(size_bytes) * u128::from(free)).div_ceil(total_bytes);

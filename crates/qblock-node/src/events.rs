@@ -39,6 +39,8 @@ pub(crate) struct Events {
     pub are_volumes_clean: Cell<bool>,
     /// Set while a member should be replaced, and no receiver or no controller is available.
     pub is_replacement_blocked: Cell<bool>,
+    /// The size of the group for whose replacement this node must free space, or 0.
+    pub awaited_group_slots: Cell<u32>,
     /// The latest time at which this node had been slow for long enough to give groups away.
     pub slow_time: Cell<Option<Instant>>,
     incomplete_keys: RefCell<Vec<BlockKey>>,

@@ -2,20 +2,25 @@
 //!
 //! Each of a group's two remaining members reports half of its size, and the controllers assign the
 //! total to the nodes that will store it. Until an increase has been assigned, the member that
-//! caused it keeps that space itself. See `journal/missing-copies.md`.
+//! caused it keeps that space itself. A group that fits on no node is awaited by one, which relocates
+//! others until it fits. See `journal/missing-copies.md`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_protocol::message::change::Offer;
 use qblock_protocol::message::control::NodeReport;
-use qblock_protocol::{BLOCK_BYTES, Liveness, Member, NodeMode};
+use qblock_protocol::{BLOCK_BYTES, GroupId, Liveness, Member, NodeMode};
 use qblock_store::{EntryCounts, SpaceClass};
 use tokio::time::Instant;
 
 use crate::member_health::{MemberHealth, get_member_health};
 use crate::replica::Replica;
+
+/// The `max_fill` of an offer whose group fits on no node. Its receiver frees the space for it.
+pub(crate) const UNLIMITED_FILL: f64 = f64::MAX;
 
 /// A report reaches the controllers, and their assignment a node, within this many heartbeats.
 const HOLD_INTERVAL_COUNT: u32 = 3;
@@ -126,16 +131,29 @@ impl Withholding {
     }
 }
 
+/// A group that lacks a member, and for which this node frees space.
+#[derive(Clone, Copy)]
+struct AwaitedGroup {
+    group_id: GroupId,
+    leaving: Member,
+    slot_count: u32,
+}
+
 /// Connects [`Withholding`] to the store and the heartbeats.
 pub(crate) struct MissingCopies {
     replica: Rc<Replica>,
     withholding: RefCell<Withholding>,
+    awaited_group: Cell<Option<AwaitedGroup>>,
 }
 
 impl MissingCopies {
     pub fn new(replica: Rc<Replica>) -> Rc<Self> {
         let withholding = Withholding::new(replica.config.membership.heartbeat_interval);
-        Rc::new(Self { replica, withholding: RefCell::new(withholding) })
+        Rc::new(Self {
+            replica,
+            withholding: RefCell::new(withholding),
+            awaited_group: Cell::default(),
+        })
     }
 
     pub fn handle_assignment(&self, assigned_bytes: u64) {
@@ -152,6 +170,35 @@ impl MissingCopies {
 
     pub fn record_restored_slots(&self, slot_count: u32) {
         self.withholding.borrow_mut().record_restored_slots(slot_count);
+    }
+
+    /// Records that `offer` does not fit. Of several groups that fit nowhere, the smallest is awaited.
+    pub fn record_refused_offer(&self, offer: &Offer) {
+        if let (UNLIMITED_FILL, &[(group_id, slot_count)]) = (offer.max_fill, &*offer.groups)
+            && (self.awaited_group.get())
+                .is_none_or(|other| other.group_id == group_id || slot_count < other.slot_count)
+        {
+            let leaving = offer.change.leaving;
+            self.awaited_group.set(Some(AwaitedGroup { group_id, leaving, slot_count }));
+            self.replica.events.planning_needed.notify_one();
+        }
+    }
+
+    /// Forgets the awaited group once it needs no replacement. While this node joins it, its slots are reserved.
+    fn update_awaited_slots(&self) -> u32 {
+        let Replica { cluster, groups, events, .. } = &*self.replica;
+        let state = cluster.state();
+        let awaited =
+            self.awaited_group.get().filter(|AwaitedGroup { group_id, leaving, .. }| {
+                get_member_health(&state, *leaving).needs_replacement()
+                    && state
+                        .get_group(*group_id)
+                        .is_some_and(|group| group.members.contains(leaving))
+            });
+        self.awaited_group.set(awaited);
+        let awaited = awaited.filter(|awaited| !groups.borrow().is_joining(awaited.group_id));
+        events.awaited_group_slots.set(awaited.map_or(0, |awaited| awaited.slot_count));
+        events.awaited_group_slots.get()
     }
 
     pub fn is_assignment_pending(&self) -> bool {
@@ -222,7 +269,8 @@ impl MissingCopies {
         copies.record_rejoin(now, is_rejoining);
         let restoring_slots = groups.count_replacement_slots();
         store.set_replacing(groups.has_replacement());
-        store.set_missing_copy_slots(copies.count_withheld_slots(now, restoring_slots));
+        let withheld_slots = copies.count_withheld_slots(now, restoring_slots);
+        store.set_missing_copy_slots(withheld_slots.max(self.update_awaited_slots()));
     }
 }
 

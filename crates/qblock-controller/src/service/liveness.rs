@@ -82,7 +82,6 @@ impl Leader {
         let machine = self.borrow_machine();
         let holds = self.list_holds();
         let is_paused = self.list_failed_racks().len() > 1;
-        let grace_period = machine.cluster().settings().replacement_grace_period;
         let nodes = machine.cluster().iter_nodes().filter(|node| node.mode != NodeMode::Removed);
         let changes = nodes.filter_map(|node| {
             let liveness = if !self.is_node_silent(node) {
@@ -90,9 +89,7 @@ impl Leader {
             } else if is_paused || holds.iter().any(|hold| hold.scope.contains(node)) {
                 self.nodes.borrow_mut().hold_times.insert(node.node_id, Instant::now());
                 Liveness::Held
-            } else if node.liveness == Liveness::Dead
-                || self.is_grace_period_expired(node, grace_period)
-            {
+            } else if node.liveness == Liveness::Dead || self.is_grace_period_expired(node) {
                 Liveness::Dead
             } else {
                 Liveness::Down
@@ -208,8 +205,10 @@ impl Leader {
             || self.links.borrow().is_node_unreachable(&node.name, duration)
     }
 
-    fn is_grace_period_expired(&self, node: &NodeEntry, grace_period: Duration) -> bool {
-        let node_id = node.node_id;
+    fn is_grace_period_expired(&self, node: &NodeEntry) -> bool {
+        let (machine, node_id) = (self.borrow_machine(), node.node_id);
+        let grace_period =
+            self.nodes.borrow().coverage.select_grace_period(machine.cluster(), node);
         let hold_time = self.nodes.borrow().hold_times.get(&node_id).copied();
         (self.measure_node_silence(node_id) >= grace_period
             || self.has_lasting_failure(node, grace_period))

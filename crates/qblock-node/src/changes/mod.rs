@@ -43,6 +43,7 @@ use self::decision::{get_undecided_group, propose_abort};
 use self::join::{Join, JoinError};
 pub(crate) use self::outcome::record_outcomes;
 pub(crate) use self::rebalance_admission::RebalanceAdmission;
+use crate::member_health::{MemberHealth, get_member_health};
 use crate::missing_copies::MissingCopies;
 use crate::pacer::TransferKind;
 use crate::release::schedule_release;
@@ -201,7 +202,7 @@ impl Changes {
                 && self.missing_copies.is_assignment_pending())
             || (cluster.state().get_node(member.node_id)?.mode != NodeMode::Active
                 && member.node_id != offer.change.leaving.node_id)
-            || self.joins.borrow().len() >= config.membership.max_concurrent_batches
+            || self.count_competing_joins(offer.reason) >= config.membership.max_concurrent_batches
             || (offer.prefers_idle_receiver && self.is_replacement_queued())
             || offer.iter_group_ids().any(|group_id| groups.borrow().is_joining(group_id))
             || !self.rebalance_admission.borrow_mut().is_admitted(
@@ -221,6 +222,14 @@ impl Changes {
         self.joins.borrow_mut().push(Rc::clone(&join));
         spawn_local(Rc::clone(self).run_join(Rc::clone(&join)));
         Some(join)
+    }
+
+    /// Relocations never keep a missing copy waiting.
+    fn count_competing_joins(&self, reason: ChangeReason) -> usize {
+        let is_replacement = |reason| reason <= ChangeReason::EarlyReplacement;
+        (self.joins.borrow().iter())
+            .filter(|join| !is_replacement(reason) || is_replacement(join.offer.reason))
+            .count()
     }
 
     /// Returns whether the present joins would delay another replacement, which shares their rate.
@@ -273,9 +282,15 @@ impl Changes {
         // The groups that a slow node has given away would otherwise return at once.
         let is_slow =
             (events.slow_time.get()).is_some_and(|time| time.elapsed() < SLOW_HOLD_DURATION);
+        // Two nodes that free space would otherwise fill each other's.
+        let takes_awaited_space = events.awaited_group_slots.get() > 0
+            && slots.missing_slots > 0
+            && get_member_health(&cluster.state(), offer.change.leaving) == MemberHealth::Up;
         if (is_slow && offer.reason > ChangeReason::HighWater)
+            || takes_awaited_space
             || !slots.is_admitted(offer, &store.get_usage(), store.count_available_slots(class))
         {
+            self.missing_copies.record_refused_offer(offer);
             return Err(JoinError::NotAdmitted);
         }
         offer.iter_group_ids().for_each(|group_id| self.replica.set_group_surplus(group_id, false));

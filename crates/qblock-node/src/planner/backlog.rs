@@ -26,7 +26,7 @@ impl Planner {
             |demand: &Demand| view.groups.replica_sets()[&demand.members].iter().copied();
         let whole_sets = (demands.iter())
             .filter(|demand| {
-                matches!(demand.goal.reason, ChangeReason::Replacement | ChangeReason::Drain)
+                demand.goal.replaces_lost_member() || demand.goal.reason == ChangeReason::Drain
             })
             .map(|demand| &view.groups.replica_sets()[&demand.members]);
         let whole_sets = Vec::from_iter(whole_sets);

@@ -71,6 +71,17 @@ impl Goal {
         Self { reason, max_fill, excess_slots: None, is_fallback: false, balances_groups: false }
     }
 
+    /// The goal of a node that frees `excess_slots` for the replacement of a group that fits nowhere.
+    /// As a part of that replacement, its moves may take the space that is kept for it (R18).
+    pub fn for_awaited_group(excess_slots: u32) -> Self {
+        let goal = Self::for_all_groups(ChangeReason::Replacement, 1.0);
+        Self { excess_slots: Some(excess_slots), ..goal }
+    }
+
+    pub fn replaces_lost_member(self) -> bool {
+        self.reason == ChangeReason::Replacement && self.excess_slots.is_none()
+    }
+
     /// Returns whether consecutive batches of a replica set go to one receiver. Replacements and
     /// relocations under pressure need many receivers at once.
     pub fn keeps_receiver(self) -> bool {

@@ -211,13 +211,15 @@ impl Planning {
 
     fn plan_moves(&self, planner: &mut Planner) -> PlannerAction {
         let replica = &*self.replica;
+        let lacking_slots = (replica.events.awaited_group_slots.get())
+            .saturating_sub(replica.store.count_available_slots(SpaceClass::Repair));
         planner.plan_moves(&NodeView {
             now: Instant::now(),
             state: &replica.cluster.state(),
             groups: &replica.groups.borrow(),
             member: replica.identity.get_member(),
             space: self.get_store_space(),
-            observations: *self.observations.borrow(),
+            observations: Observations { lacking_slots, ..*self.observations.borrow() },
             depleted_grantor_ids: self.rows.list_depleted_grantors(),
             replacement_rate: replica.pacer.get_permitted_replacement_rate(),
             queries: replica,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::change::{ChangeReason, Offer, OfferStatus};
 use qblock_protocol::message::control::Candidate;
-use qblock_protocol::{FailureDomains, GroupId, Liveness, Member, NodeMode, REPLICA_COUNT};
+use qblock_protocol::{FailureDomains, GroupId, Liveness, Member, NodeMode, REPLICA_COUNT, guard};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -79,6 +79,9 @@ pub(super) struct Planner {
     relocation_budget: RelocationBudget,
     /// This node's capacity, while its relocations count against `relocation_budget`.
     budget_capacity_slots: Option<u32>,
+    /// Whether such a relocation has failed since the candidates were fetched. Hundreds of senders
+    /// compete for the last free slots, so the rest of that list is outdated too.
+    has_relocation_failed: bool,
     /// Belongs to the latest list of demands.
     group_balance: Option<GroupBalance>,
     imbalance_time: Option<Instant>,
@@ -100,6 +103,7 @@ impl Planner {
             pairs: Pairs::default(),
             relocation_budget: RelocationBudget::default(),
             budget_capacity_slots: None,
+            has_relocation_failed: false,
             group_balance: None,
             imbalance_time: None,
             rebalance_refusal_time: None,
@@ -115,6 +119,7 @@ impl Planner {
         survey: MapSurvey,
     ) {
         self.candidates.store_candidates(now, candidates, survey);
+        self.has_relocation_failed = false;
     }
 
     pub fn handle_offer_result(&mut self, now: Instant, offer: &Offer, result: &OfferResult) {
@@ -122,11 +127,12 @@ impl Planner {
         let receiver = receivers.and_then(|all| all.find_receiver(offer.change.joining));
         self.offers.handle_result(now, offer, result, receiver);
         let status = result.as_ref().map(|(status, _)| status);
+        let budget_capacity_slots = (self.budget_capacity_slots)
+            .filter(|_| matches!(offer.reason, ChangeReason::Full | ChangeReason::HighWater));
         if status != Some(&OfferStatus::Completed) {
             self.pairs.remove_receiver(offer.change.joining);
-        } else if let Some(capacity_slots) = self.budget_capacity_slots
-            && matches!(offer.reason, ChangeReason::Full | ChangeReason::HighWater)
-        {
+            self.has_relocation_failed |= budget_capacity_slots.is_some();
+        } else if let Some(capacity_slots) = budget_capacity_slots {
             let fraction = f64::from(offer.count_slots()) / f64::from(capacity_slots.max(1));
             self.relocation_budget.record_move(fraction);
         }
@@ -242,6 +248,11 @@ impl Planner {
         let mut relocation_goals = list_pressure_goals(space, self.pressure, settings);
         let is_full = self.pressure == Pressure::Full || view.space.is_exhausted;
         relocation_goals.extend(find_empty_node_goal(space, is_full, settings));
+        let lacking_slots =
+            view.observations.lacking_slots.saturating_sub(self.offers.count_outgoing_slots(view));
+        if lacking_slots > 0 && guard!("R18.free-space-for-awaited-group") {
+            relocation_goals.push(Goal::for_awaited_group(lacking_slots));
+        }
         // One batch at a time, until the remaining load no longer makes the node slow.
         let slow_goal = Goal::for_all_groups(ChangeReason::Slow, settings.low_water);
         relocation_goals.extend(view.observations.is_slow.then_some(slow_goal));
@@ -354,11 +365,10 @@ impl Planner {
     /// Gives this node offers in proportion to the copies whose replacement it coordinates, so that
     /// all coordinators end together. The count does not fall before they are replaced.
     fn update_replacement_offer_count(&mut self, view: &NodeView<'_>, demands: &[Demand]) {
-        let slot_count: u64 =
-            (demands.iter().filter(|demand| demand.goal.reason == ChangeReason::Replacement))
-                .flat_map(|demand| &view.groups.replica_sets()[&demand.members])
-                .map(|&group_id| u64::from(view.count_needed_slots(group_id)))
-                .sum();
+        let slot_count: u64 = (demands.iter().filter(|demand| demand.goal.replaces_lost_member()))
+            .flat_map(|demand| &view.groups.replica_sets()[&demand.members])
+            .map(|&group_id| u64::from(view.count_needed_slots(group_id)))
+            .sum();
         let share = slot_count as f64 / f64::from(view.space.needed_slots.max(1));
         let node_count = view.state.iter_nodes().count();
         let count = count_replacement_offers(share, self.config.max_concurrent_batches, node_count);
@@ -392,9 +402,16 @@ impl Planner {
             ChangeReason::Full | ChangeReason::HighWater
                 if self.budget_capacity_slots.is_some()
                     && goal.excess_slots.is_some()
-                    && (is_replacing || is_budget_spent) =>
+                    && (is_replacing || is_budget_spent || self.has_relocation_failed) =>
             {
                 0
+            }
+            // Replacements can take all offers for hours, in which the node would refuse new blocks.
+            ChangeReason::Full
+                if (self.offers.in_progress().iter())
+                    .all(|offer| offer.reason == ChangeReason::Replacement) =>
+            {
+                usize::MAX
             }
             ChangeReason::Rebalance if is_paused => 0,
             ChangeReason::Rebalance if is_bulk => BULK_OFFER_COUNT,
@@ -451,7 +468,12 @@ impl Planner {
             }
             receivers.add_draining_receiver(entry.to_member());
         }
-        let (offer, pair) = receivers.create_offer(&request, view.now, &mut self.random)?;
+        let (offer, pair) = match receivers.create_offer(&request, view.now, &mut self.random) {
+            Err(reason @ BlockedReason::NoFreeSpace) if goal.replaces_lost_member() => {
+                return receivers.create_space_request(&request, view.now).map(Some).ok_or(reason);
+            }
+            result => result?,
+        };
         if goal.keeps_receiver() {
             self.pairs.record_offer(members, pair, &offer);
         }
@@ -509,7 +531,7 @@ pub(super) fn count_replacement_offers(share: f64, min_count: usize, node_count:
 /// Ranks the sets that have lost a member: by blocks of which this node has no intact copy either,
 /// and then by whether the other survivor has failed to answer lately.
 fn estimate_risk(view: &NodeView<'_>, demand: &Demand) -> Option<(u32, bool)> {
-    (demand.goal.reason == ChangeReason::Replacement).then(|| {
+    demand.goal.replaces_lost_member().then(|| {
         let group_ids = &view.groups.replica_sets()[&demand.members];
         let counts = group_ids.iter().map(|&group_id| view.queries.get_group_counts(group_id));
         let is_survivor_suspected = (demand.members.iter()).any(|&member| {

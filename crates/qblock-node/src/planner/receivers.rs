@@ -1,5 +1,7 @@
 //! Chooses the receiver and the groups of an offer from the candidates' reported space.
 
+use std::hash::BuildHasher;
+
 use qblock_protocol::message::change::{ChangeReason, Offer};
 use qblock_protocol::message::control::{Candidate, SpaceReport};
 use qblock_protocol::{
@@ -7,13 +9,14 @@ use qblock_protocol::{
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::time::Instant;
 
 use super::demand::{Demand, Goal, LocalSpace};
 use super::group_balance::{GroupBalance, select_proportional_batch};
 use super::pairs::{Pair, compute_pair_size};
 use super::view::NodeQueries;
+use crate::missing_copies::UNLIMITED_FILL;
 use crate::space_report::convert_slots_to_bytes;
 
 /// Number of partners above which a node avoids further ones. Each partner costs a connection, and
@@ -50,6 +53,12 @@ impl Receiver {
         let reserved_bytes =
             self.space.reserved_bytes.saturating_add(convert_slots_to_bytes(slot_count));
         SpaceReport { reserved_bytes, ..self.space }.get_fill()
+    }
+
+    /// Includes the space that is kept for missing copies.
+    fn count_free_bytes(&self) -> u64 {
+        let SpaceReport { write_limit_bytes, required_bytes, reserved_bytes, .. } = self.space;
+        write_limit_bytes.saturating_sub(required_bytes.saturating_add(reserved_bytes))
     }
 
     fn was_size_refused(&self, slot_count: u32) -> bool {
@@ -116,6 +125,20 @@ pub(super) struct OfferRequest<'a> {
 }
 
 impl OfferRequest<'_> {
+    fn get_smallest_group(&self) -> (GroupId, u32) {
+        let smallest = self.groups.iter().copied().min_by_key(|&(_, slot_count)| slot_count);
+        smallest.expect("groups is not empty")
+    }
+
+    /// Returns whether `receiver` may join the replica set, whatever its space.
+    fn is_eligible(&self, receiver: &Receiver) -> bool {
+        let Demand { leaving, members, .. } = self.demand;
+        let change = ReplicaSetChange { leaving, joining: receiver.member };
+        !members.contains(&receiver.member)
+            && (!receiver.is_draining || self.is_rejoin(receiver))
+            && self.domains.permits_change(&self.group, change)
+    }
+
     /// Returns the limits of the batches to `receiver`, or `None` if it takes none.
     fn find_pair(&self, receiver: &Receiver) -> Option<Pair> {
         let (goal, joining) = (self.demand.goal, receiver.member);
@@ -164,6 +187,10 @@ impl OfferRequest<'_> {
         if excess_slots.is_none() {
             return max_fill;
         }
+        // The sender's freed space does not stay free, and the move uses up space below a write limit.
+        if reason == ChangeReason::Replacement {
+            return max_fill.min(self.get_write_limit(receiver));
+        }
         let ratio = self.get_write_limit(receiver) / self.source.write_limit.max(f64::EPSILON);
         let mut source_fill = self.source.get_fill_without(slot_count) * ratio;
         // Otherwise a node whose groups are all large would refuse writes beside an empty one.
@@ -178,8 +205,9 @@ impl OfferRequest<'_> {
     fn has_withheld_space(&self, receiver: &Receiver, slot_count: u32) -> bool {
         let reserved_bytes = convert_slots_to_bytes(slot_count);
         let fill = SpaceReport { reserved_bytes, ..receiver.space }.get_fill();
-        let low_water = self.adjust_water_mark(receiver, self.settings.low_water);
-        fill < low_water.min(self.get_max_fill(receiver, slot_count))
+        fill < self.settings.low_water
+            && fill < self.adjust_water_mark(receiver, self.settings.low_water)
+            && fill < self.get_max_fill(receiver, slot_count)
     }
 
     /// An empty node's groups need a receiver with more free space than that node can ever have, so
@@ -198,16 +226,27 @@ impl OfferRequest<'_> {
         receiver.member.node_id == self.demand.leaving.node_id
     }
 
+    fn needs_space(&self, receiver: &Receiver, slot_count: u32) -> bool {
+        slot_count > 0 && !self.is_rejoin(receiver)
+    }
+
+    /// Returns whether the slots fit below the receiver's own limit for the goal's reason.
+    fn is_within_limit(&self, receiver: &Receiver, slot_count: u32) -> bool {
+        !self.needs_space(receiver, slot_count)
+            || match self.demand.goal.reason {
+                ChangeReason::Replacement => {
+                    receiver.get_fill_with(slot_count) <= self.settings.repair_limit
+                }
+                _ => convert_slots_to_bytes(slot_count) <= receiver.space.available_bytes,
+            }
+    }
+
     /// Predicts the receiver's decision (R13).
     fn is_admitted(&self, receiver: &Receiver, slot_count: u32) -> bool {
-        let fill = receiver.get_fill_with(slot_count);
-        let is_within_limit = match self.demand.goal.reason {
-            ChangeReason::Replacement => fill <= self.settings.repair_limit,
-            _ => convert_slots_to_bytes(slot_count) <= receiver.space.available_bytes,
-        };
-        let has_free_space = is_within_limit && fill < self.get_max_fill(receiver, slot_count);
-        (slot_count == 0 || has_free_space || self.is_rejoin(receiver))
+        self.is_within_limit(receiver, slot_count)
             && !receiver.was_size_refused(slot_count)
+            && (!self.needs_space(receiver, slot_count)
+                || receiver.get_fill_with(slot_count) < self.get_max_fill(receiver, slot_count))
     }
 
     /// Returns the groups that fit the receiver and the goal, or else only `smallest`.
@@ -324,28 +363,25 @@ impl Receivers {
         now: Instant,
         random: &mut impl Rng,
     ) -> Result<(Offer, Pair), BlockedReason> {
-        let Demand { goal, leaving, members } = request.demand;
-        let smallest = request.groups.iter().copied().min_by_key(|&(_, slot_count)| slot_count);
-        let smallest @ (_, min_slots) = smallest.expect("request.groups is not empty");
+        let Demand { goal, leaving, .. } = request.demand;
+        let smallest @ (_, min_slots) = request.get_smallest_group();
 
-        let mut eligible: Vec<&Receiver> = self.receivers.iter().collect();
-        eligible.retain(|receiver| request.pair.is_none_or(|it| it.joining == receiver.member));
-        eligible.retain(|receiver| {
-            let change = ReplicaSetChange { leaving, joining: receiver.member };
-            !members.contains(&receiver.member)
-                && (!receiver.is_draining || request.is_rejoin(receiver))
-                && request.domains.permits_change(&request.group, change)
-        });
-        if eligible.is_empty() {
+        let receivers = (self.receivers.iter())
+            .filter(|receiver| request.pair.is_none_or(|it| it.joining == receiver.member));
+        if !receivers.clone().any(|receiver| request.is_eligible(receiver)) {
             return Err(BlockedReason::NoFailureDomain);
         }
-        eligible.retain(|receiver| !request.is_too_small(receiver));
-        let (mut eligible, refusing): (Vec<_>, Vec<_>) = eligible
-            .into_iter()
-            .partition(|receiver| request.is_receiver_suitable(receiver, min_slots));
+        // Space is tested first. In a full cluster, that cheap test excludes almost every node.
+        let is_usable = |it: &Receiver| request.is_eligible(it) && !request.is_too_small(it);
+        let mut eligible = Vec::from_iter(receivers.clone().filter(|receiver| {
+            request.is_within_limit(receiver, min_slots)
+                && request.is_receiver_suitable(receiver, min_slots)
+                && is_usable(receiver)
+        }));
         if eligible.is_empty() {
             let is_withheld = !goal.balances_groups
-                && refusing.iter().any(|receiver| request.has_withheld_space(receiver, min_slots));
+                && (receivers.clone())
+                    .any(|it| request.has_withheld_space(it, min_slots) && is_usable(it));
             return Err(if is_withheld {
                 BlockedReason::SpaceWithheld
             } else {
@@ -413,6 +449,33 @@ impl Receivers {
             }
         }
         Ok((offer, pair))
+    }
+
+    /// Returns an offer that asks one receiver to free space for a group that fits on none, if all
+    /// nodes together have that space. Repeated calls select the same receiver while the reports
+    /// change little, and different groups often select different ones.
+    pub fn create_space_request(&self, request: &OfferRequest<'_>, now: Instant) -> Option<Offer> {
+        let group @ (group_id, slot_count) = request.get_smallest_group();
+        let size_bytes = convert_slots_to_bytes(slot_count);
+        let free_bytes = self.receivers.iter().map(Receiver::count_free_bytes);
+        if free_bytes.fold(0, u64::saturating_add) < size_bytes {
+            return None;
+        }
+        let receiver = (self.receivers.iter())
+            .filter(|it| request.is_eligible(it) && it.space.write_limit_bytes >= size_bytes)
+            .max_by_key(|receiver| {
+                let hash = FxBuildHasher.hash_one((group_id, receiver.member.node_id));
+                u128::from(hash) * (u128::from(receiver.count_free_bytes()) + 1)
+            })?;
+        let is_busy = receiver.busy_until.is_some_and(|time| time > now);
+        (!is_busy && !receiver.was_size_refused(slot_count)).then(|| Offer {
+            change: ReplicaSetChange { leaving: request.demand.leaving, joining: receiver.member },
+            reason: ChangeReason::Replacement,
+            groups: vec![group],
+            max_fill: UNLIMITED_FILL,
+            is_deferrable: false,
+            prefers_idle_receiver: false,
+        })
     }
 
     fn compute_weight_factor(&self, request: &OfferRequest<'_>, receiver: &Receiver) -> f64 {

@@ -186,6 +186,26 @@ fn stops_relocating_in_full_cluster_that_gains_nothing_until_node_has_ample_spac
 }
 
 #[test]
+fn repeats_refused_relocation_in_full_cluster_only_with_new_candidates() {
+    let mut fixture = Fixture::new(1030, &[(2, 9000), (3, 9000), (4, 9000)], Liveness::Up);
+    let (mean_fill, min_fill, has_free_space, missing_copy_bytes) = (0.96, 0.9, true, 0);
+    fixture.observations.cluster_space =
+        Some(SpaceSummary { mean_fill, min_fill, has_free_space, missing_copy_bytes });
+    let count_offers = |delay| {
+        fixture.now += delay;
+        fixture.observations.refusal_time = Some(fixture.now);
+        let offers = fixture.create_plan().offers;
+        for offer in &offers {
+            let result = Some((OfferStatus::NoFreeSpace, create_space(9700)));
+            fixture.planner.handle_offer_result(fixture.now, offer, &result);
+        }
+        offers.len()
+    };
+
+    assert_eq!([0, 0, 1].map(Duration::from_secs).map(count_offers), [1, 0, 1]);
+}
+
+#[test]
 fn expects_no_reclamation_when_all_receivers_are_full() {
     let mut fixture = Fixture::new(1030, &[(4, 9700)], Liveness::Up);
     fixture.observations.refusal_time = Some(fixture.now);

@@ -56,6 +56,8 @@ pub(super) struct Observations {
     pub refusal_time: Option<Instant>,
     /// Whether clients have reported this node as slow for `slow_node_delay`.
     pub is_slow: bool,
+    /// The slots that this node lacks for a group that awaits its replacement and fits nowhere.
+    pub lacking_slots: u32,
 }
 
 pub(super) struct NodeView<'a> {

@@ -1,5 +1,6 @@
 //! The receiver's decision on an offer, whatever the sender has predicted (R13).
 
+use futures::future::join_all;
 use qblock_protocol::ReplicaSetChange;
 use qblock_protocol::message::change::{ChangeReason, Offer, OfferGroups, OfferStatus};
 use qblock_protocol::message::inspect::FindDiscardedBlocks;
@@ -140,5 +141,37 @@ fn queues_second_replacement_only_if_sender_accepts_busy_receiver() {
         }
 
         assert_eq!(statuses, [OfferStatus::InProgress, OfferStatus::Busy, OfferStatus::InProgress]);
+    });
+}
+
+#[test]
+fn admits_replacement_while_relocations_take_all_joins() {
+    Cluster::run(ClusterOptions { group_count: 32, ..Default::default() }, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        sleep(OBSERVATION_PERIOD).await;
+        cluster.network().add_rule(RuleAction::Hold, Message::is_request::<FindSettledGroups>);
+        let joining = cluster.borrow_state().find_node("node-0").unwrap().to_member();
+        let groups = Vec::from_iter(
+            (cluster.borrow_state().iter_groups())
+                .filter(|(_, group)| !group.involves_node(joining.node_id))
+                .map(|(group_id, group)| (group_id, group.members[0])),
+        );
+        let reasons = [ChangeReason::Full; 5].into_iter().chain([ChangeReason::Replacement]);
+
+        let calls = reasons.zip(groups).map(async |(reason, (group_id, leaving))| {
+            let offer = Offer {
+                change: ReplicaSetChange { leaving, joining },
+                reason,
+                groups: vec![(group_id, 10)],
+                max_fill: 1.0,
+                is_deferrable: false,
+                prefers_idle_receiver: false,
+            };
+            let request = OfferGroups { update: Default::default(), offer };
+            let sender = cluster.get_node("node-1").unwrap().cluster().clone();
+            sender.call_node(joining.node_id, &request).await.unwrap().status
+        });
+
+        assert_eq!(join_all(calls).await[4..], [OfferStatus::Busy, OfferStatus::InProgress]);
     });
 }

@@ -12,11 +12,11 @@ use qblock_protocol::{
 };
 use qblock_sim::{Cluster, ClusterOptions, Message, RequestError, RuleAction, wait_until};
 use qblock_store::SpaceUsage;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::{
     OBSERVATION_PERIOD, READER, TIMEOUT, VOLUME, WRITER, create_volume_and_assign_roles,
-    drain_node, get_first_page, get_group, get_usage, read_block, set_slot_count,
+    discard_block, drain_node, get_first_page, get_group, get_usage, read_block, set_slot_count,
     shorten_grace_period, sum_counters, wait_for_reason, wait_until_member, write_block,
 };
 
@@ -356,9 +356,7 @@ fn keeps_space_from_new_blocks_for_copies_of_node_within_grace_period() {
     });
 }
 
-/// An open bug; see `journal/bugs/full-cluster-keeps-relocating.md`.
 #[test]
-#[should_panic(expected = " remain")]
 fn replaces_down_node_of_full_cluster_within_grace_period_in_space_kept_for_it() {
     Cluster::run(create_options(vec![SLOT_COUNT; 7], 7), async |cluster| {
         fill_cluster(&cluster, 0.55).await.unwrap();
@@ -373,6 +371,7 @@ fn replaces_down_node_of_full_cluster_within_grace_period_in_space_kept_for_it()
                 .is_some_and(|request| request.offer.change.leaving == member)
         });
         cluster.kill_process("node-3");
+        let loss_time = Instant::now();
         sleep(Duration::from_secs(10)).await;
         let mut block_indexes = (1 << 20..).step_by(BLOCK_STRIDE as usize);
         let mut write_blocks = async || {
@@ -388,10 +387,37 @@ fn replaces_down_node_of_full_cluster_within_grace_period_in_space_kept_for_it()
             sleep(Duration::from_millis(500)).await;
         }
 
-        assert_eq!(cluster.borrow_state().find_node("node-3").unwrap().liveness, Liveness::Down);
+        assert!(loss_time.elapsed() < Duration::from_mins(2), "{:?}", loss_time.elapsed());
         let remaining_count = count_groups();
         assert!(remaining_count < group_count / 5, "{remaining_count} of {group_count} remain");
     });
+}
+
+#[test]
+fn replaces_node_of_full_cluster_within_two_minutes_if_trims_free_space_later() {
+    for trim_delay in [20, 80].map(Duration::from_secs) {
+        Cluster::run(create_options(vec![SLOT_COUNT; 7], 7), async |cluster| {
+            fill_cluster(&cluster, 1.0).await.unwrap_err();
+            let member = cluster.borrow_state().find_node("node-3").unwrap().to_member();
+            cluster.kill_process("node-3");
+            sleep(trim_delay).await;
+            let liveness = cluster.borrow_state().find_node("node-3").unwrap().liveness;
+            assert_eq!(liveness == Liveness::Down, trim_delay < Duration::from_mins(1));
+
+            for index in 0..u64::from(SLOT_COUNT) {
+                discard_block(&cluster, VOLUME, index * BLOCK_STRIDE).await;
+            }
+
+            wait_until(Duration::from_secs(30), || {
+                let state = cluster.borrow_state();
+                match state.iter_groups().filter(|(_, it)| it.members.contains(&member)).count() {
+                    0 => Ok(()),
+                    count => Err(format!("{count} groups lack a member")),
+                }
+            })
+            .await;
+        });
+    }
 }
 
 /// An open bug; see `journal/bugs/no-space-for-missing-copies.md`.
@@ -408,9 +434,7 @@ fn keeps_space_for_copies_of_node_within_grace_period_without_spare_quarter() {
     });
 }
 
-/// An open bug; see `journal/bugs/no-space-for-missing-copies.md`.
 #[test]
-#[should_panic(expected = ", 1 groups lack a member")]
 fn keeps_space_for_large_group_of_removed_node() {
     check_replacement_after_cluster_has_filled(async |cluster| {
         let volume_id = cluster.borrow_state().find_volume(VOLUME).unwrap().volume_id;
