@@ -5,7 +5,7 @@ use qblock_protocol::message::block::Proposal;
 
 use crate::replica::Replica;
 
-/// Returns whether `proposal` is a patch that cannot be logged after `earlier_bytes` of others.
+/// Returns whether `proposal` is a patch that should not be logged after `earlier_bytes` of others.
 pub(super) fn is_patch_too_large(
     replica: &Replica,
     proposal: &Proposal,
@@ -13,7 +13,7 @@ pub(super) fn is_patch_too_large(
 ) -> bool {
     let Content::Patch { pages, .. } = &proposal.content else { return false };
     pages.mask().len() > replica.config.max_logged_patch_pages
-        || !replica.store.can_hold_pending_patches(earlier_bytes + pages.data().len())
+        || !replica.store.should_log_patch(earlier_bytes, pages.data().len())
 }
 
 /// Replaces a patch by the whole block that results from it. If this node cannot read the base,

@@ -1,6 +1,7 @@
 use futures::future::join_all;
 use qblock_protocol::message::block::{Accept, Admission, Proposal, UpdateCredits};
 use qblock_protocol::{Content, PAGE_BYTES, PageMask, Pages, Version};
+use qblock_store::SpaceClass;
 
 use crate::harness::{ALL_NODES, TestCluster, create_pages, run_test};
 
@@ -40,6 +41,41 @@ fn stores_whole_blocks_when_pending_patches_exceed_their_share_of_log() {
             let block = node.store().read_block_uncached(key, record.version).await.unwrap();
             assert_eq!(block, create_pages(key).apply_patch(pages.mask(), &pages));
         }
+    });
+}
+
+/// Leaves patches of `page_counts` pending on the first blocks, and returns whether each was expanded.
+async fn list_expansions(cluster: &TestCluster, page_counts: &[usize]) -> Vec<bool> {
+    let count_expansions = || cluster.node(0).get_counters().expanded_patch_count;
+    let mut are_expanded = Vec::new();
+    for (block_index, &page_count) in (0..).zip(page_counts) {
+        let (previous_count, patch) =
+            (count_expansions(), create_patch(cluster, block_index, 2, page_count).0);
+        assert_eq!(cluster.send_accept(0, Admission::Reserved, &patch).await, Ok(()));
+        are_expanded.push(count_expansions() > previous_count);
+    }
+    are_expanded
+}
+
+#[test]
+fn expands_large_patch_that_would_leave_no_share_of_log_to_small_ones() {
+    run_test(100, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..5, 1).await;
+
+        // The share has eight pages.
+        let are_expanded = list_expansions(cluster, &[2, 5, 1, 1, 1]).await;
+
+        assert_eq!(are_expanded, [false, true, false, false, false]);
+    });
+}
+
+#[test]
+fn logs_large_patch_that_fits_share_of_log_on_full_node() {
+    run_test(100, async |cluster| {
+        let slot_count = cluster.node(0).store().get_slot_limit(SpaceClass::NewBlock);
+        cluster.write_blocks(&ALL_NODES, 0..slot_count, 1).await;
+
+        assert_eq!(list_expansions(cluster, &[2, 5]).await, [false, false]);
     });
 }
 

@@ -1,15 +1,15 @@
 //! Mutations of a block. Each one makes all its checks before it changes anything.
 
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, Content, PageMask, Pages, PayloadStatus, Record, RecordKind,
-    Version, guard,
+    BLOCK_BYTES, Ballot, BlockKey, BlockState, Content, PageMask, Pages, PayloadStatus, Record,
+    RecordKind, Version, guard,
 };
 
 use super::edit::Edit;
 use super::{State, estimate_log_bytes};
 use crate::format::{PendingPayload, PendingVersion, SlotIndex};
 use crate::index::{CopyKey, Entry};
-use crate::{AcceptKind, Reservation, WriteError};
+use crate::{AcceptKind, Reservation, SpaceClass, WriteError};
 
 /// Shares of the log, in 32nds, up to which pending versions admit another patch, another write and
 /// another resolution. With the journal's sixteenth, resident entries fill at most a quarter of the
@@ -314,7 +314,23 @@ impl State {
         self.is_within_pending_share(data_bytes, PENDING_PATCH_SHARE)
     }
 
+    /// An expansion reads and writes a whole block, whatever the size of its patch. The largest patches
+    /// are therefore expanded first, and leave up to half of the share free. With more, they would be
+    /// expanded at ordinary load too. See `journal/expansion-order.md`.
+    pub fn should_log_patch(&self, earlier_bytes: usize, patch_bytes: usize) -> bool {
+        let data_bytes = earlier_bytes + patch_bytes;
+        let max_margin_bytes = self.compute_share_bytes(PENDING_PATCH_SHARE) as usize / 2;
+        self.can_hold_pending_patches(data_bytes + max_margin_bytes * patch_bytes / BLOCK_BYTES)
+            // An expansion takes a slot, which a full store keeps for the overwrites of whole blocks.
+            || (self.can_hold_pending_patches(data_bytes)
+                && self.count_available_slots(SpaceClass::NewBlock) == 0)
+    }
+
     fn is_within_pending_share(&self, data_bytes: usize, share: u64) -> bool {
-        self.log.overlay.pending_bytes + data_bytes as u64 <= self.log.log_bytes() / 32 * share
+        self.log.overlay.pending_bytes + data_bytes as u64 <= self.compute_share_bytes(share)
+    }
+
+    fn compute_share_bytes(&self, share: u64) -> u64 {
+        self.log.log_bytes() / 32 * share
     }
 }

@@ -107,6 +107,12 @@ impl Store {
         self.engine.state().can_hold_pending_patches(data_bytes)
     }
 
+    /// Like [`Self::can_hold_pending_patches`] for a patch of `patch_bytes` after `earlier_bytes` of
+    /// others, but a large patch leaves part of the share to smaller ones unless the store is full.
+    pub fn should_log_patch(&self, earlier_bytes: usize, patch_bytes: usize) -> bool {
+        self.engine.state().should_log_patch(earlier_bytes, patch_bytes)
+    }
+
     /// Accepts a version that is known replicated, under `ballot`. Unless the store holds that
     /// version, the entry then reports `PayloadStatus::Missing` (R1's exception).
     pub fn accept_without_payload(
