@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Compares executables on the data paths beside the main workload, and records every run as CSV.
 
-Each executable has a cluster of six nodes of 1 GiB. All clusters are up at once and run each job in
-turn, so that a slow phase of the disk affects all of them. Needs fio and qemu-img.
+Each executable runs all jobs on a new cluster of six nodes. Only one cluster exists at a time,
+because a hypervisor can throttle a disk with the files of several. Needs fio and qemu-img.
 """
 
 import argparse
@@ -10,7 +10,6 @@ import os
 import signal
 import tempfile
 from collections.abc import Callable
-from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -20,11 +19,22 @@ from harness.jobs import JOBS
 from harness.measurement import Measurement, append_measurement, read_measurements
 from harness.processes import run_command
 from harness.qblock_cluster import QblockCluster, start_qblock
+from harness.systems import fill_until_refusal
 from harness.table import format_markdown, format_runs, list_figures
 from harness.user_paths import time_action
 from harness.workloads import WORKLOAD_FILES, create_clones, run_job_file
 
 LAYOUT = Layout(1024 * MIB)
+SMALL_NODE_LAYOUT = Layout(256 * MIB)
+# The volumes and request sizes of `qblock bench pressure`.
+FULL_VOLUME_COUNT = 40
+FULL_VOLUME_BYTES = 44 * MIB
+MIXED_OPTIONS = (
+    "--bssplit=4k/45:8k/15:16k/15:64k/20:256k/4:1m/1",
+    "--blockalign=4k",
+    "--random_distribution=zipf:0.99",
+)
+FILL_JOB_NAME = "first-refusal"
 SMALL_VOLUME_BYTES = 64 * MIB
 IMAGE_BYTES = 1024 * MIB
 IMAGE_VOLUME = "image"
@@ -67,7 +77,17 @@ class Testbed:
         return run_workload(workload, targets, duration_seconds=None)
 
     def measure_workload(self, workload: Workload) -> Measurement:
-        return run_workload(workload, self.targets, self.duration_seconds)
+        process_ids = self.cluster.list_process_ids()
+        return run_workload(workload, self.targets, self.duration_seconds, process_ids)
+
+    def measure_mixed_writes(self, depth: int) -> Measurement:
+        workload = Workload("randwrite", "4k", len(self.targets), depth, MIXED_OPTIONS)
+        measurement = self.measure_workload(workload)
+        run_workload(Workload("read", "1m", len(self.targets)), self.targets, duration_seconds=None)
+        return measurement
+
+    def measure_final_fill(self) -> Measurement:
+        return fill_until_refusal(self.cluster, SMALL_NODE_LAYOUT)
 
     def measure_job_file(self, path: Path) -> Measurement:
         return run_job_file(self.cluster, path, self.duration_seconds)
@@ -92,9 +112,39 @@ def create_small_job(name: str) -> Job:
     return lambda testbed: testbed.measure_workload(JOBS[name].workload)
 
 
+def create_volumes(cluster: QblockCluster, volume_count: int, size_bytes: int) -> list[Target]:
+    targets = [cluster.create_volume(f"volume{index}", size_bytes) for index in range(volume_count)]
+    fill_targets(targets)
+    return targets
+
+
+def create_small_volumes(cluster: QblockCluster) -> list[Target]:
+    targets = create_volumes(cluster, VOLUME_COUNT, SMALL_VOLUME_BYTES)
+    create_clones(cluster)
+    return targets
+
+
+@dataclass(frozen=True)
+class Suite:
+    jobs: dict[str, Job]
+    create_targets: Callable[[QblockCluster], list[Target]] = lambda _cluster: []
+    layout: Layout = LAYOUT
+
+
 SUITES = {
-    "image": IMAGE_JOBS,
-    "small": {name: create_small_job(name) for name in (*FIO_JOB_NAMES, *WORKLOAD_FILES)},
+    "image": Suite(IMAGE_JOBS),
+    "small": Suite(
+        {name: create_small_job(name) for name in (*FIO_JOB_NAMES, *WORKLOAD_FILES)},
+        create_small_volumes,
+    ),
+    "full": Suite(
+        {
+            "mixed-depth-32": lambda testbed: testbed.measure_mixed_writes(32),
+            "mixed-depth-2": lambda testbed: testbed.measure_mixed_writes(2),
+        },
+        lambda cluster: create_volumes(cluster, FULL_VOLUME_COUNT, FULL_VOLUME_BYTES),
+    ),
+    "fill": Suite({FILL_JOB_NAME: Testbed.measure_final_fill}, layout=SMALL_NODE_LAYOUT),
 }
 
 
@@ -102,7 +152,12 @@ def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("results", type=Path, help="CSV file to which the runs are appended")
-    add("suite", choices=SUITES, help="one volume of 1 GiB, or eight volumes of 64 MiB")
+    add(
+        "suite",
+        choices=SUITES,
+        help="image: one volume of 1 GiB; small: eight of 64 MiB; full: forty that take 86%% of "
+        "the quotas; fill: nodes of 256 MiB, up to the first ENOSPC",
+    )
     add("executables", nargs="+", metavar="LABEL=PATH", help="the qblock binaries")
     add("--rounds", type=int, default=3, help="runs of each job (default: 3)")
     add("--seconds", type=float, default=2, help="duration of a timed job (default: 2)")
@@ -110,37 +165,32 @@ def create_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def create_targets(cluster: QblockCluster) -> list[Target]:
-    names = (f"volume{index}" for index in range(VOLUME_COUNT))
-    targets = [cluster.create_volume(name, SMALL_VOLUME_BYTES) for name in names]
-    fill_targets(targets)
-    create_clones(cluster)
-    return targets
+def run_suite(arguments: argparse.Namespace, executable: str, image_path: Path) -> None:
+    """Uses a new cluster, whose files an import has to extend."""
+    label, _, program = executable.partition("=")
+    suite = SUITES[arguments.suite]
+    with (
+        tempfile.TemporaryDirectory(dir=image_path.parent) as directory,
+        start_qblock(Path(program).resolve(), Path(directory), suite.layout) as cluster,
+    ):
+        testbed = Testbed(cluster, suite.create_targets(cluster), image_path, arguments.seconds)
+        for name, measure_job in suite.jobs.items():
+            measurement = replace(measure_job(testbed), system=label, job=name)
+            append_measurement(arguments.results, measurement)
 
 
-def run_round(arguments: argparse.Namespace, executables: list[str], image_path: Path) -> None:
-    """Uses new clusters, whose files an import has to extend."""
-    with ExitStack() as stack:
-        testbeds = {}
-        for label, _, program in (text.partition("=") for text in executables):
-            directory = tempfile.TemporaryDirectory(dir=image_path.parent)
-            directory_path = Path(stack.enter_context(directory))
-            cluster = stack.enter_context(
-                start_qblock(Path(program).resolve(), directory_path, LAYOUT)
-            )
-            targets = create_targets(cluster) if arguments.suite == "small" else []
-            testbeds[label] = Testbed(cluster, targets, image_path, arguments.seconds)
-        for name, measure_job in SUITES[arguments.suite].items():
-            for label, testbed in testbeds.items():
-                measurement = replace(measure_job(testbed), system=label, job=name)
-                append_measurement(arguments.results, measurement)
+def select_figure(job: str) -> tuple[str, str]:
+    """Returns the field of `Measurement` that the table shows for `job`, and its unit."""
+    if job == FILL_JOB_NAME:
+        return "fill_percent", "% of the quotas"
+    return ("iops", "IOPS") if job in FIO_JOB_NAMES else ("megabytes_per_second", "MB/s")
 
 
 def format_table(measurements: list[Measurement]) -> str:
     labels = list(dict.fromkeys(run.system for run in measurements))
     rows = []
     for job in dict.fromkeys(run.job for run in measurements):
-        field, unit = ("iops", "IOPS") if job in FIO_JOB_NAMES else ("megabytes_per_second", "MB/s")
+        field, unit = select_figure(job)
         cells = (format_runs(list_figures(measurements, [label], job, field)) for label in labels)
         rows.append([f"`{job}`, {unit}", *cells])
     return format_markdown(["Job", *labels], rows)
@@ -157,7 +207,8 @@ def main() -> None:
                 image.writelines(os.urandom(MIB) for _ in range(IMAGE_BYTES // MIB))
                 os.fsync(image)
         for round_index in range(arguments.rounds):
-            run_round(arguments, arguments.executables[:: (-1) ** round_index], image_path)
+            for executable in arguments.executables[:: (-1) ** round_index]:
+                run_suite(arguments, executable, image_path)
     print(format_table(read_measurements(arguments.results)))
 
 

@@ -70,7 +70,11 @@ def measure_nearly_full_writes(
 def measure_fill_at_first_refusal(
     cluster: QblockCluster, _targets: Sequence[Target], options: RunOptions
 ) -> Measurement:
-    target = cluster.create_volume("overflow", options.layout.usable_bytes)
+    return fill_until_refusal(cluster, options.layout)
+
+
+def fill_until_refusal(cluster: QblockCluster, layout: Layout) -> Measurement:
+    target = cluster.create_volume("overflow", layout.usable_bytes)
     try:
         run_workload(Workload("write", "1m", 1, 1), [target], duration_seconds=None)
     except RuntimeError as error:
