@@ -3,7 +3,7 @@
 ## Problem
 
 With 32 requests in flight on each of 40 volumes, the main workload wrote 256 MB/s at 5.9 disk bytes per byte. The same cluster sustained 349 MB/s at a fixed rate, with about 4.
-**Decision: a node whose log cannot hold all pending patches expands the largest ones first. That raised the closed loop by a fifth to a quarter.**
+**Decision: a node whose log cannot hold all pending patches expands the largest ones first. That raised the closed loop by a fifth to two fifths.**
 
 Figures are from idle guests with 32 EPYC vCPUs, release builds of a40134b7 with switches, and the cluster of `bench pressure --quota 1GiB`. Variants alternated within one cluster, in phases of 1 to 3 s.
 Hosts differ, so compare only within a table. A depth is the total of all volumes. `experiments/waiting-patches.patch` has the load's phases and most switches.
@@ -59,6 +59,14 @@ At depth 96 the unchanged cluster wrote 334 MB/s. With the whole share as margin
 
 The rule has no state, and no patch waits. A full node keeps the former one, because an expansion takes a slot that the overwrite of a whole block may need.
 Two tests in `crates/qblock-node/tests/requests/patches.rs` count the expansions.
+
+The merged change, with fio on new clusters in the order shown and then in reverse (`benchmarks/data_paths.py full`). That build also had the first changes to commit marks.
+
+| Writes of the main workload's sizes on 40 volumes | 0.2.0 | a40134b7 | Merged |
+| --- | --- | --- | --- |
+| Depth 32 on each, MB/s | 356, 356 | 313, 268 | 397, 405 |
+| Its disk bytes per byte | 5.39, 5.40 | 5.64, 5.64 | 4.66, 4.66 |
+| Depth 2 on each, MB/s | 422, 393 | 394, 403 | 425, 383 |
 
 **What remains** is the pending limit, which costs about 8% at depth 1,280. A second phase that did not log its patch again would need a new log entry.
 
