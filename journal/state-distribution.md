@@ -67,3 +67,34 @@ A second thread would also have protected Raft, but not saved the work, and the 
 | `bench footprint --nodes 600 --gateways 58` on tmpfs: controllers' CPU time for the attachments | 6.9 s | 4.4 s |
 | Their duration, with that machine's cores saturated by the nodes | 7.1 s | 7.9 s |
 | 60 machines, 3,000 volumes: until the median and the last machine have attached | Not run on these machines | 1.7 and 2.8 s, in the first term |
+
+## The nodes' share of a burst
+
+On 32 machines, a40134b7 then attached 3,008 volumes in 3.4 s, against 1.4 s for 965defd, and kept its leader. The nodes were the busy processes, not the leader.
+
+**Method.** 100 nodes of 320 MiB on tmpfs had 65,536 groups and 15 gateways of 8 threads. 3,000 guests connected, wrote 4 KiB each and waited for 3 s. We summed the processes' CPU time, and each socket's bytes by
+the roles of its ends. The machine's load was 60 to 180, so durations mean nothing, and late replies exaggerate each cause that grows with them.
+
+| Build | Nodes' CPU time, s | Gateways' | Loopback, MB | Of that between nodes |
+| --- | --- | --- | --- | --- |
+| 965defd | 21 | 17 | 186 | |
+| a40134b7, three runs | 55, 66, 70 | 29, 31, 32 | 620, 719, 866 | 484 in the last |
+| With the last four changes below, two runs | 59, 81 | 25, 45 | 670, 942 | 448 in the last |
+| With all six, two runs, the first beside the last of a40134b7 | 32, 39 | 18, 24 | 363, 327 | 4, 3 |
+
+| Change | Evidence |
+| --- | --- |
+| A periodic comparison asks for no state while heartbeats are answered, in a cluster of over eight nodes | Each `DigestReply` had all changes since the sender's revision, and a round calls all partners at once. This is nearly the whole gain. Joins, returned nodes and nodes without a leader still ask |
+| A late claim is offered to six groups before all nodes | In the worst run, the opens alone took 694,000 packets instead of 70,000, and each thread connected to each node. Not measured by itself |
+| A new authority has a P-256 key | Verifying a pushed update fell from 9 to 4% of a node's samples. Each handshake saves the same check twice |
+| A node estimates the state's size only near its limit, and not for each changed volume | From 7.6 to 2.2% of its samples |
+| A poll's update does not replace the small proof of the same entry | `handle_push_signed_state` fell from 11.5 to 5.3%, with the key's share. Its own gain was not isolated |
+| The tagged serializer appends short values without `memcpy`; the leader creates no delta of a volume without snapshots | `create_delta` had 3% of the controllers' samples. Encoding still has 15%, so the serializer's gain is within the noise |
+
+**Wrong guess.** We took the large proofs for the cause, and the first four changes moved no total. Counting bytes by the roles of each socket found the comparisons.
+
+**Rejected.** Omitting the state in small clusters too gains nothing, and delays the changes that a partner could supply. It also made `layer_space::creates_snapshot_after_discard_that_delays_it_beyond_drain_timeout`
+fail with `WritesStalled`, whose disks take 2.5 s for each request. We did not trace that failure.
+
+**What remains.** Each node and gateway thread still receives two revisions of each volume, for its claim and its writer: 160 MB of the 363. Each pair of a thread and a node needs a handshake.
+With 3,000 attached volumes and no requests, the leader used 5% of a core, a node 1.7 ms per second, and a gateway thread 1.4 ms. 965defd used 6%, 1.9 and 0.9 ms.

@@ -1,10 +1,15 @@
 //! The results of the digest comparisons with each partner.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{GroupEpoch, GroupId, NodeId, REPLICA_COUNT};
 use smallvec::SmallVec;
+use tokio::time::Instant;
+
+/// Time without a heartbeat's reply after which the partners' replies supply the cluster state.
+const LEADER_CONTACT_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The epoch and digest at which a partner was last equal; `None` if it was different.
 type Outcome = Option<(GroupEpoch, u64)>;
@@ -13,6 +18,7 @@ type Outcome = Option<(GroupEpoch, u64)>;
 pub(crate) struct Comparisons {
     groups: BTreeMap<GroupId, SmallVec<[(NodeId, Outcome); REPLICA_COUNT - 1]>>,
     reply_count: u64,
+    heartbeat_reply_time: Option<Instant>,
 }
 
 impl Comparisons {
@@ -29,6 +35,14 @@ impl Comparisons {
         let outcomes = self.groups.entry(header.group_id).or_default();
         outcomes.retain(|(node_id, _)| *node_id != partner_id);
         outcomes.push((partner_id, equal_digest.map(|digest| (header.group_epoch, digest))));
+    }
+
+    pub fn handle_heartbeat_reply(&mut self, now: Instant) {
+        self.heartbeat_reply_time = Some(now);
+    }
+
+    pub fn has_leader_contact(&self, now: Instant) -> bool {
+        self.heartbeat_reply_time.is_some_and(|time| now < time + LEADER_CONTACT_TIMEOUT)
     }
 
     pub fn handle_reply_sent(&mut self) {

@@ -11,7 +11,7 @@ use qblock_protocol::{Member, Revision, StateUpdate, VolumeEntry};
 use qblock_quorum::ControllersUnavailable;
 use qblock_rpc::Refusal;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeError;
 use crate::changes::record_outcomes;
@@ -247,6 +247,7 @@ fn apply_reply(sender: &HeartbeatSender, mut reply: HeartbeatReply) -> Revision 
     let update = reply.take_update();
     let revision = update.revision;
     replica.cluster.merge_state(update);
+    replica.comparisons.borrow_mut().handle_heartbeat_reply(Instant::now());
     let quota_bytes = replica.config.description.quota_bytes;
     if replica.journal.get_acknowledged_quota_bytes() != Some(quota_bytes) {
         replica.journal.append(Change::AcknowledgedQuota(quota_bytes));

@@ -13,12 +13,12 @@ use qblock_protocol::message::repair::{
     CompareDigests, DigestComparison, Entry, GroupHeader, Selection,
 };
 use qblock_protocol::timeouts::MAX_REPLICA_LAG;
-use qblock_protocol::{BlockKey, GroupId, NodeId, RecordKind, Version};
+use qblock_protocol::{BlockKey, GroupId, NodeId, RecordKind, Revision, Version};
 use qblock_quorum::CallError;
 use qblock_rpc::RpcError;
 use qblock_store::{DIGEST_BUCKET_COUNT, Scope};
 use tokio::task::yield_now;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{RepairError, apply_partner_listing, synchronize_keys};
 use crate::batches::{split_by_cost, split_by_group_size};
@@ -76,7 +76,7 @@ pub(crate) async fn find_different_buckets(
     partner_id: NodeId,
     headers: &[GroupHeader],
 ) -> Result<BucketDifferences, CallError> {
-    compare_batches(replica, partner_id, headers, MAX_REQUEST_GROUP_COUNT).await
+    compare_batches(replica, partner_id, headers, MAX_REQUEST_GROUP_COUNT, true).await
 }
 
 /// Returns the slices of `headers` for which [`find_different_buckets`] needs one call.
@@ -103,20 +103,23 @@ async fn compare_batches(
     partner_id: NodeId,
     headers: &[GroupHeader],
     batch_size: usize,
+    needs_state: bool,
 ) -> Result<BucketDifferences, CallError> {
     let mut all = BucketDifferences { bucket_masks: Vec::new(), is_partner_reclaiming: false };
     for headers in split_headers(replica, headers, batch_size) {
-        let differences = compare_batch(replica, partner_id, headers).await?;
+        let differences = compare_batch(replica, partner_id, headers, needs_state).await?;
         all.bucket_masks.extend(differences.bucket_masks);
         all.is_partner_reclaiming |= differences.is_partner_reclaiming;
     }
     Ok(all)
 }
 
+/// Merges the entries of the groups that the partner refuses, and with `needs_state` all its newer ones.
 async fn compare_batch(
     replica: &Replica,
     partner_id: NodeId,
     headers: &[GroupHeader],
+    needs_state: bool,
 ) -> Result<BucketDifferences, CallError> {
     let member = replica.identity.get_member().ok_or(CallError::Refused(VoteError::Abstained))?;
     let groups = Vec::from_iter(
@@ -125,7 +128,8 @@ async fn compare_batch(
     let own_buckets = Vec::from_iter(groups.iter().map(|&(header, digest)| {
         (digest != 0).then(|| Box::new(replica.store.get_bucket_digests(header.group_id)))
     }));
-    let known_revision = replica.cluster.state().revision();
+    let known_revision =
+        if needs_state { replica.cluster.state().revision() } else { Revision::MAX };
     let request = CompareDigests { sender_id: member.node_id, known_revision, groups };
     // The partner remembers an equal digest, so a crash must not revert this node's.
     replica.log.wait_until_all_durable().await;
@@ -267,7 +271,14 @@ async fn retain_different_buckets(
     // A node that has been absent compares all its groups, and the repair waits for that.
     let is_urgent = replica.events.may_have_missed_writes.get();
     let batch_size = if is_urgent { MAX_REQUEST_GROUP_COUNT } else { ROUND_BATCH_SIZE };
-    let differences = compare_batches(replica, partner_id, &headers, batch_size).await?;
+    // A round calls all partners at once, and each would send the changes that the next heartbeat brings.
+    // With few nodes those copies cost little, and the changes arrive earlier.
+    let has_few_nodes = replica.cluster.state().count_nodes() <= PARTNERS_PER_INTERVAL;
+    let needs_state = is_urgent
+        || has_few_nodes
+        || !replica.comparisons.borrow().has_leader_contact(Instant::now());
+    let differences =
+        compare_batches(replica, partner_id, &headers, batch_size, needs_state).await?;
     let mut different_buckets = BucketMasks::new();
     for (&(header, previous_mask), mask) in buckets.iter().zip(differences.bucket_masks) {
         match mask.map(|mask| mask & previous_mask) {

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{Heartbeat, PollSession, VolumeCommand};
+use qblock_protocol::message::repair::CompareDigests;
 use qblock_protocol::message::session::{PushSignedState, PushState};
-use qblock_protocol::{ClusterState, SignedUpdate, VolumeEntry};
+use qblock_protocol::{ClusterState, Revision, SignedUpdate, VolumeEntry};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
-use crate::{READER, VOLUME, WRITER, create_options};
+use crate::{READER, VOLUME, WRITER, create_options, write_blocks};
 
 #[test]
 fn accepts_volumes_until_catalog_reaches_sixteenth_of_quota() {
@@ -172,5 +173,31 @@ fn offers_new_claim_to_few_further_nodes_if_first_group_is_late() {
         result.unwrap();
         let node_count = receivers.borrow().len();
         assert!((4..=21).contains(&node_count), "node_count={node_count}");
+    });
+}
+
+#[test]
+fn asks_partners_for_state_only_without_heartbeat_replies() {
+    let options = ClusterOptions { node_slot_counts: vec![100; 9], ..create_options(100, 3) };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let requests = Rc::new(RefCell::new(BTreeSet::new()));
+        let observed = requests.clone();
+        cluster.network().add_observer(move |message| {
+            let request = message.decode_request::<CompareDigests>();
+            observed.borrow_mut().extend(request.map(|it| it.known_revision < Revision::MAX));
+        });
+        let list_state_requests = async |block_index| {
+            requests.take();
+            write_blocks(&cluster, [block_index]).await;
+            sleep(Duration::from_secs(20)).await;
+            Vec::from_iter(requests.take())
+        };
+
+        assert_eq!(list_state_requests(0).await, [false]);
+        cluster.network().add_rule(RuleAction::Drop, Message::is_reply::<Heartbeat>);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(list_state_requests(1).await, [true]);
     });
 }
