@@ -10,6 +10,8 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
+use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
 use qblock_protocol::message::block::VoteError;
@@ -26,6 +28,7 @@ use qblock_protocol::{
 };
 use qblock_quorum::CallError;
 use qblock_store::{AcceptKind, Reservation, SpaceClass, WriteError};
+use tokio::time::sleep;
 
 use super::CALL_ATTEMPT_COUNT;
 use super::metadata::{AdoptionProgress, MetadataChange};
@@ -34,8 +37,10 @@ use super::positions::is_same_boot;
 use crate::entries::{LISTING_PAGE_SIZE, MUTATIONS_PER_COMMIT, is_floor_ballot};
 use crate::replica::Replica;
 
-/// Number of groups in one request. The digests of each take up to 640 bytes.
-const REQUEST_GROUP_COUNT: usize = 256;
+/// Approximate size of one request. A group without entries takes 4 bytes, and a full one about 640.
+const MAX_REQUEST_BYTES: usize = 256 << 10;
+/// Below this rate of listings from all partners together, the start stops waiting for them.
+const MIN_LISTINGS_PER_SECOND: f64 = 10.0;
 const CONCURRENT_ADOPTION_COUNT: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +63,8 @@ pub(crate) struct BootEntries {
     uninterrupted_partners: BTreeSet<Member>,
     /// The partners that have listed a record which the store has refused.
     refused_partners: BTreeSet<Member>,
+    /// The listings that all partners together have returned.
+    listing_count: u64,
 }
 
 /// Makes an unconfirmed start adopt, and every later one until a confirmation. Call it before the node
@@ -150,11 +157,18 @@ pub(super) async fn adopt_entries(
     }
     // A refusal ends no listing, because a later record can free the space for the next attempt.
     let refusal = Cell::new(None);
-    let result = match adopt_different_entries(replica, partner, &refusal).await {
-        Err(error) if error.is_unknown_method() => {
-            adopt_recent_entries(replica, partner.member, &refusal).await
+    let adoption = async {
+        match adopt_different_entries(replica, partner, &refusal).await {
+            Err(error) if error.is_unknown_method() => {
+                adopt_recent_entries(replica, partner.member, &refusal).await
+            }
+            result => result,
         }
-        result => result,
+    };
+    let result = tokio::select! {
+        biased;
+        result = adoption => result,
+        duration = wait_until_start_stalls(replica) => Err(CallError::TimedOut(duration)),
     };
     let result = match refusal.take() {
         Some(error) if guard!("R9.adoption-awaits-space") => Err(AdoptionError::Store(error)),
@@ -163,6 +177,42 @@ pub(super) async fn adopt_entries(
     result.inspect_err(|error| {
         tracing::warn!(partner = ?partner.member, %error, "cannot adopt the records of a partner");
     })
+}
+
+/// Returns once the listings have delayed the start as long as a silent partner does, with little
+/// progress, and returns that time. Time alone would also end those of healthy partners with much data.
+/// The adoption is repeated after the start, without a limit.
+async fn wait_until_start_stalls(replica: &Replica) -> Duration {
+    let interval = replica.config.cluster.call_timeout;
+    let min_listing_count = (interval.as_secs_f64() * MIN_LISTINGS_PER_SECOND) as u64;
+    let count_listings = || replica.identity.boot_entries.borrow().listing_count;
+    let mut stalled_interval_count = 0;
+    while stalled_interval_count < CALL_ATTEMPT_COUNT {
+        let previous_count = count_listings();
+        sleep(interval).await;
+        let is_stalled = count_listings() < previous_count + min_listing_count;
+        stalled_interval_count = if is_stalled { stalled_interval_count + 1 } else { 0 };
+    }
+    if replica.identity.get_checked_member().is_some() || !guard!("R9.start-skips-slow-adoption") {
+        return pending().await;
+    }
+    interval * CALL_ATTEMPT_COUNT as u32
+}
+
+/// Returns the digests of as many leading groups as fit one request.
+fn collect_digests(replica: &Replica, group_ids: &[GroupId]) -> Vec<(GroupId, Vec<u64>)> {
+    let (mut groups, mut request_bytes) = (Vec::new(), 0);
+    for &group_id in group_ids {
+        let digests = replica.store.get_bucket_digests(group_id);
+        let digest_count = digests.iter().rposition(|&it| it != 0).map_or(0, |index| index + 1);
+        let digests = digests[..digest_count].to_vec();
+        request_bytes += 4 + digests.iter().map(|&it| if it == 0 { 1 } else { 10 }).sum::<usize>();
+        groups.push((group_id, digests));
+        if request_bytes >= MAX_REQUEST_BYTES {
+            break;
+        }
+    }
+    groups
 }
 
 fn is_adopting(replica: &Replica, partner: Member) -> bool {
@@ -199,20 +249,16 @@ async fn adopt_different_entries(
     let mut group_ids = Vec::from_iter(local_ids.into_iter().filter(is_needed));
     let mut after = None;
     while !group_ids.is_empty() && is_adopting(replica, partner.member) {
-        let groups = group_ids.iter().take(REQUEST_GROUP_COUNT).map(|&group_id| {
-            let digests = replica.store.get_bucket_digests(group_id);
-            let digest_count = digests.iter().rposition(|&it| it != 0).map_or(0, |index| index + 1);
-            (group_id, digests[..digest_count].to_vec())
-        });
         let request = ListDifferentEntries {
             boot_id: partner.position.boot_id,
             known_revision: replica.cluster.state().revision(),
-            groups: groups.collect(),
+            groups: collect_digests(replica, &group_ids),
             after,
         };
         let reply = call_partner(replica, partner.member, &request).await?;
         let DifferentEntries { entries, completed_group_count, next, update } =
             reply.ok_or(CallError::Refused(VoteError::Abstained))?;
+        replica.identity.boot_entries.borrow_mut().listing_count += 1;
         replica.cluster.merge_state(update);
         store_entries(replica, partner.member, &entries, refusal).await?;
         group_ids.drain(..request.groups.len().min(completed_group_count as usize));

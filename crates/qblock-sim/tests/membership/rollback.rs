@@ -8,6 +8,7 @@ use std::slice;
 use std::time::Duration;
 
 use futures::future::join;
+use futures::{StreamExt, stream};
 use qblock_client::ClientConfig;
 use qblock_client::admin::{Health, NodeState};
 use qblock_protocol::message::block::{Accept, Commit, Prepare};
@@ -24,7 +25,7 @@ use qblock_protocol::{
 use qblock_quorum::WitnessPolicy;
 use qblock_sim::{Cluster, ClusterOptions, MachineImage, Message, RuleAction, RuleId};
 use qblock_store::{Reservation, SpaceClass};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::{
     GROUP_ID, OBSERVATION_PERIOD, READER, TWO_BLOCKS, VOLUME, WRITER,
@@ -809,6 +810,82 @@ fn keeps_write_of_last_second_after_two_restores_while_third_member_answers() {
             });
         }
     }
+}
+
+#[test]
+fn adopts_with_one_request_per_partner_if_groups_have_few_entries() {
+    Cluster::run(ClusterOptions { group_count: 4096, ..create_options(3) }, async |cluster| {
+        let value = write_first_value(&cluster).await.value;
+        let request_count = Rc::new(Cell::new(0));
+        let observed_count = request_count.clone();
+        cluster.network().add_observer(move |message| {
+            let is_listing = message.is_request::<ListDifferentEntries>();
+            observed_count.update(|count| count + usize::from(is_listing));
+        });
+
+        cluster.list_node_names().iter().for_each(|name| cluster.reboot_machine(name));
+        start_processes_except(&cluster, &[]);
+
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+        sleep(REPORT_PERIOD).await;
+        assert!(request_count.get() <= 6, "request_count={request_count:?}");
+    });
+}
+
+/// Reboots all members, of which the third has missed a write in each bucket. It therefore lists
+/// `page_count` pages, each after `delay`. Returns the time until the subject votes.
+fn measure_start_beside_outdated_member(page_count: u64, delay: Duration) -> Duration {
+    let block_count = page_count << 10;
+    let options = ClusterOptions {
+        node_slot_counts: vec![2 * block_count as u32; 9],
+        check_interval: Duration::from_hours(1),
+        ..create_options(9)
+    };
+    let duration = Cell::new(Duration::ZERO);
+    Cluster::run(options, async |cluster| {
+        let Members { subject, holder, third, .. } = write_first_value(&cluster).await;
+        let write = async |index| _ = write_block(&cluster, index).await;
+        stream::iter(0..block_count).for_each_concurrent(64, write).await;
+        sleep(REPORT_PERIOD).await;
+        cluster.kill_process(&third);
+        stream::iter((0..block_count).step_by(16)).for_each_concurrent(64, write).await;
+        [&subject, &holder, &third].iter().for_each(|name| cluster.reboot_machine(name));
+        prevent_repair_and_resolution(&cluster);
+        let (sender, receiver) = (third.clone(), subject.clone());
+        let is_delayed = move |message: &Message| {
+            message.is_reply::<ListDifferentEntries>()
+                && message.is_from(&sender)
+                && message.is_to(&receiver)
+        };
+        // The third member stays outdated.
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<ListDifferentEntries>() && message.is_from(&third)
+        });
+        let delay_replies = async {
+            loop {
+                let rule_id = cluster.network().add_rule(RuleAction::Hold, is_delayed.clone());
+                sleep(delay).await;
+                cluster.network().remove_rule(rule_id);
+            }
+        };
+
+        start_processes_except(&cluster, &[]);
+
+        let start_time = Instant::now();
+        tokio::select! {
+            biased;
+            () = delay_replies => {}
+            () = wait_until_true(|| is_voting(&cluster, &subject)) => duration.set(start_time.elapsed()),
+        }
+    });
+    duration.get()
+}
+
+#[test]
+fn awaits_slow_listings_no_longer_than_those_of_silent_partner() {
+    let duration = measure_start_beside_outdated_member(8, Duration::from_secs(4));
+
+    assert!((15..18).contains(&duration.as_secs()), "duration={duration:?}");
 }
 
 #[test]
