@@ -41,6 +41,11 @@ impl FloorDefaults {
         }
     }
 
+    /// Returns whether a default of any volume applies to the group.
+    pub fn has_default(&self, group_id: GroupId) -> bool {
+        self.excluded_sets.values().any(|set| !set.contains(group_id.get()))
+    }
+
     pub fn iter_volume_ids(&self) -> impl Iterator<Item = VolumeId> {
         self.volumes.keys().copied()
     }

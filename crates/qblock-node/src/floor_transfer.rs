@@ -154,7 +154,7 @@ pub(crate) fn replace_floors(
         for (volume_id, _) in replica.journal.floors().iter_volumes() {
             floors.entry(volume_id).or_default();
         }
-    } else if replica.journal.floors().has_floor(group_id) && guard!("R8.clear-own-floors") {
+    } else if replica.journal.floors().may_have_floor(group_id) && guard!("R8.clear-own-floors") {
         replica.journal.append(Change::ClearedFloors(group_id));
         replica.events.floors_added.notify_one();
     }

@@ -5,8 +5,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use futures::future::try_join_all;
 use qblock_protocol::guard;
 use qblock_protocol::message::block::{RaiseFloor, VoteError, VoteHeader, VoteResult};
+use qblock_protocol::message::floor::RaiseFloors;
+use qblock_protocol::message::repair::GroupHeader;
 use qblock_store::LogSequence;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
@@ -34,15 +37,53 @@ impl FloorVoter {
     }
 
     pub async fn handle_raise_floor(&self, RaiseFloor { header }: RaiseFloor) -> VoteResult<()> {
-        let replica = &self.replica;
-        if needs_floor(replica, header)? {
-            // A caller whose timeout expires closes its connection, so the refusal must come earlier. The
-            // listing continues, so that a retry succeeds even if the partner's disk is slower than that.
-            let result = timeout(replica.config.cluster.call_timeout / 2, self.raise_floor(header));
-            Box::pin(result).await.map_err(|_| create_refusal(replica, header))??;
+        if needs_floor(&self.replica, header)? {
+            Box::pin(self.raise_floors(&[header])).await?;
         }
         let scope = VoteScope::Group(header.group_id);
-        Ok(replica.voter.cast_vote(LogSequence::default(), scope, ()).await)
+        Ok(self.replica.voter.cast_vote(LogSequence::default(), scope, ()).await)
+    }
+
+    pub async fn handle_raise_floors(&self, request: RaiseFloors) -> VoteResult<()> {
+        let (replica, RaiseFloors { volume_id, attach_epoch, groups }) = (&*self.replica, request);
+        let (mut headers, mut outdated_ids) = (Vec::new(), Vec::new());
+        for &GroupHeader { group_id, group_epoch } in &groups {
+            let header = VoteHeader { group_id, group_epoch, volume_id, attach_epoch };
+            // Each refusal signs an update, so the outdated groups share one.
+            if replica.cluster.state().get_group(group_id).is_some_and(|it| it.epoch > group_epoch)
+            {
+                outdated_ids.push(group_id);
+            } else if outdated_ids.is_empty() && needs_floor(replica, header)? {
+                headers.push(header);
+            }
+        }
+        if !outdated_ids.is_empty() {
+            return Err(replica.voter.create_sender_behind(outdated_ids, Some(volume_id)));
+        }
+        if !headers.is_empty() && guard!("R5.batch-raises-floors") {
+            self.raise_floors(&headers).await?;
+        }
+        let sequence = replica.log.include_metadata(LogSequence::default()).await;
+        let vote = replica.voter.cast_vote(sequence, VoteScope::Witnesses, ()).await;
+        let mut sequences = replica.log.voted_sequences();
+        for header in groups {
+            sequences.record_vote(
+                sequence.get(),
+                VoteScope::Group(header.group_id),
+                &replica.cluster,
+            );
+        }
+        Ok(vote)
+    }
+
+    /// A caller whose timeout expires closes its connection, so the refusal must come earlier. The
+    /// listings continue, so that a retry succeeds even if the partner's disk is slower than that.
+    async fn raise_floors(&self, headers: &[VoteHeader]) -> Result<(), VoteError> {
+        let raises = try_join_all(headers.iter().map(|&header| self.raise_floor(header)));
+        match timeout(self.replica.config.cluster.call_timeout / 2, raises).await {
+            Ok(result) => result.map(drop),
+            Err(_) => Err(create_refusal(&self.replica, headers[0])),
+        }
     }
 
     async fn raise_floor(&self, header: VoteHeader) -> Result<(), VoteError> {

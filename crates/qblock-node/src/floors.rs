@@ -48,8 +48,10 @@ impl Floors {
             .collect()
     }
 
-    pub fn has_floor(&self, group_id: GroupId) -> bool {
-        self.groups.keys().any(|&volume_id| self.get_floor(volume_id, group_id) > AttachEpoch::ZERO)
+    /// Returns `false` only if the group's floor is 0 in all volumes.
+    pub fn may_have_floor(&self, group_id: GroupId) -> bool {
+        self.defaults.has_default(group_id)
+            || self.groups.values().any(|floors| floors.contains_key(&group_id))
     }
 
     /// Iterates over the volume's floor in each of `group_ids`.

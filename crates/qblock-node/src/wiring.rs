@@ -150,6 +150,7 @@ impl Subsystems {
             }))
             .route(bind_handler(&self.skip_permits, SkipPermits::handle_request))
             .route(bind_handler(&self.floor_voter, FloorVoter::handle_raise_floor))
+            .route(bind_handler(&self.floor_voter, FloorVoter::handle_raise_floors))
             .route(bind_handler(replica, floor_listing::handle_list_volume_entries))
             .route(bind_handler(replica, floor_transfer::handle_list_floors))
             .route(bind_handler(replica, reclamation::handle_find_discarded_blocks))

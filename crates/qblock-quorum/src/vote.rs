@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{Vote, VoteError, VoteHeader, VoteRequest};
+use qblock_protocol::message::floor::RaiseFloors;
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
     GroupEntry, GroupId, Member, Method, StripeIndex, VolumeEntry, VolumeId, compute_group_id,
@@ -119,6 +120,20 @@ impl Cluster {
         let VoteHeader { group_id, volume_id, .. } = request.header();
         self.send_node_marks(connection);
         let vote = self.call_with_state(connection, request, &[group_id], &[volume_id]).await?;
+        Ok(self.record_vote(member, vote))
+    }
+
+    /// Like [`Self::request_vote`], for the floors of many groups. Needs cluster version 5.
+    pub async fn request_floors(
+        self: &Rc<Self>,
+        connection: &NodeConnection,
+        member: Member,
+        request: &RaiseFloors,
+    ) -> Result<Vote<()>, CallError> {
+        let group_ids = Vec::from_iter(request.groups.iter().map(|header| header.group_id));
+        self.send_node_marks(connection);
+        let vote =
+            self.call_with_state(connection, request, &group_ids, &[request.volume_id]).await?;
         Ok(self.record_vote(member, vote))
     }
 

@@ -12,10 +12,12 @@ use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteHeader};
+use qblock_protocol::message::floor::RaiseFloors;
+use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{
-    AttachEpoch, BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE,
-    REPLICA_COUNT, StripeIndex, VolumeEntry, compute_group_id, guard,
+    AttachEpoch, BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockIndex, ClusterVersion, GroupId, LayerId,
+    Member, QUORUM_SIZE, REPLICA_COUNT, StripeIndex, VolumeEntry, compute_group_id, guard,
 };
 use qblock_quorum::{CallError, QuorumError, ReadTarget, VoterPosition, WitnessPolicy};
 use qblock_rpc::RpcError;
@@ -273,11 +275,23 @@ impl Listing<'_> {
             }
             Ok(())
         };
-        let attempts = groups
-            .map(async |(group_id, votes)| Some((group_id, certify_group(votes).await.err()?)));
+        // The result depends only on the votes and the members, so one group stands for all that share them.
+        let mut batches = BTreeMap::<_, (_, Vec<_>)>::new();
+        for (group_id, votes) in groups {
+            let FloorVotes { header, unclean_epoch, ref voters } = votes;
+            let group = cluster.state().get_group(group_id).copied();
+            let members = (group.filter(|group| group.epoch == header.group_epoch))
+                .map(|group| BTreeSet::from(group.members))
+                .ok_or(group_id);
+            let positions = BTreeSet::from_iter(voters.iter().map(|it| (it.member, it.position)));
+            let key = (members, positions, header.attach_epoch, unclean_epoch);
+            batches.entry(key).or_insert((votes, Vec::new())).1.push(group_id);
+        }
+        let attempts = (batches.into_values())
+            .map(async |(votes, group_ids)| Some((group_ids, certify_group(votes).await.err()?)));
         let mut result = Ok(());
-        for (group_id, error) in join_all(attempts).await.into_iter().flatten() {
-            self.remaining_group_ids.insert(group_id);
+        for (group_ids, error) in join_all(attempts).await.into_iter().flatten() {
+            self.remaining_group_ids.extend(group_ids);
             result = Err(error);
         }
         result
@@ -321,9 +335,20 @@ async fn list_member(
     let ListStripes { volume_id, attach_epoch, ref groups, ref stripe_indexes, .. } = *request;
     let connection = cluster.connect_node(member.node_id)?;
     let mut floor_votes = Vec::new();
-    if needs_floors {
-        floor_votes = try_join_all(groups.iter().map(async |&(group_id, group_epoch)| {
-            let header = VoteHeader { group_id, group_epoch, volume_id, attach_epoch };
+    let headers = (groups.iter()).map(|&(group_id, group_epoch)| VoteHeader {
+        group_id,
+        group_epoch,
+        volume_id,
+        attach_epoch,
+    });
+    if needs_floors && cluster.state().cluster_version() >= ClusterVersion::V5 {
+        let groups =
+            groups.iter().map(|&(group_id, group_epoch)| GroupHeader { group_id, group_epoch });
+        let request = RaiseFloors { volume_id, attach_epoch, groups: groups.collect() };
+        let vote = cluster.request_floors(&connection, member, &request).await?;
+        floor_votes.extend(headers.map(|header| (header, VoterPosition::from_vote(member, &vote))));
+    } else if needs_floors {
+        floor_votes = try_join_all(headers.map(async |header| {
             let vote = cluster.request_vote(&connection, member, &RaiseFloor { header }).await?;
             Ok::<_, CallError>((header, VoterPosition::from_vote(member, &vote)))
         }))

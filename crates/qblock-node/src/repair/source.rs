@@ -100,7 +100,7 @@ pub(super) async fn handle_find_settled_groups(
             Err(_) => {}
             Ok(()) => {
                 let is_settled = replica.store.get_group_counts(group_id).pending_count == 0
-                    && replica.journal.floors().list_floors(group_id).is_empty();
+                    && !replica.journal.floors().may_have_floor(group_id);
                 group_ids.extend(is_settled.then_some(group_id));
             }
         }

@@ -7,13 +7,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::block::VoteError;
+use super::block::{VoteError, VoteResult};
 use super::repair::{Entry, GroupHeader};
 use crate::{AttachEpoch, BlockKey, GroupId, Revision, StateUpdate, VolumeId, define_methods};
 
 define_methods! {
     240: ListVolumeEntries => Result<VolumeEntryPage, VoteError>, [Node];
     241: ListFloors => Result<FloorList, VoteError>, [Node];
+    242: RaiseFloors => VoteResult<()>, [Admin, Node, Gateway];
+}
+
+/// Like a [`super::block::RaiseFloor`] for each of `groups`, with one vote for all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaiseFloors {
+    pub volume_id: VolumeId,
+    pub attach_epoch: AttachEpoch,
+    pub groups: Vec<GroupHeader>,
 }
 
 /// Lists the entries of `fences`' volumes in `groups` whose keys are above `after`, in key order. It is

@@ -7,7 +7,8 @@ use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use qblock_protocol::message::block::RaiseFloor;
 use qblock_protocol::message::control::ReportResolved;
-use qblock_protocol::message::floor::ListVolumeEntries;
+use qblock_protocol::message::floor::{ListVolumeEntries, RaiseFloors};
+use qblock_protocol::message::position::CheckReboot;
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::{
     AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, ClusterVersion, GroupId, LayerId,
@@ -16,7 +17,7 @@ use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
 use crate::{
-    READER, VOLUME, WRITER, convert_to_pages, create_options, get_counters, sum_counter,
+    NODES, READER, VOLUME, WRITER, convert_to_pages, create_options, get_counters, sum_counter,
     wait_until_equal,
 };
 
@@ -40,16 +41,18 @@ async fn create_unclean_volumes(cluster: &Cluster) -> Vec<(String, u64)> {
     values
 }
 
-/// Returns the number of listings from now on.
-fn count_listings(cluster: &Cluster) -> Rc<Cell<usize>> {
+/// Returns the number of matching messages from now on.
+fn count_messages(cluster: &Cluster, matches: fn(&Message) -> bool) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let observed_count = count.clone();
-    cluster.network().add_observer(move |message| {
-        if message.is_request::<ListEntries>() || message.is_request::<ListVolumeEntries>() {
-            observed_count.update(|count| count + 1);
-        }
+    (cluster.network()).add_observer(move |message| {
+        observed_count.update(|it| it + usize::from(matches(message)))
     });
     count
+}
+
+fn is_listing(message: &Message) -> bool {
+    message.is_request::<ListEntries>() || message.is_request::<ListVolumeEntries>()
 }
 
 /// Returns the groups of exactly these members, which must be in ascending order.
@@ -115,12 +118,34 @@ fn merges_floors_with_fewer_listings_than_groups() {
     Cluster::run(create_options(100, 4096), async |cluster| {
         cluster.kill_process("node-2");
         let values = create_unclean_volumes(&cluster).await;
-        let listing_count = count_listings(&cluster);
+        let listing_count = count_messages(&cluster, is_listing);
 
         join_all(values.iter().map(|(name, _)| read_unwritten_blocks(&cluster, name))).await;
 
         assert_eq!(sum_counter(&cluster, |counters| counters.merged_floor_count), 2 * 24);
         assert!(listing_count.get() < 2048, "listing_count={listing_count:?}");
+    });
+}
+
+#[test]
+fn raises_floors_of_large_discard_with_few_requests_per_member() {
+    Cluster::run(create_options(100, 64), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
+        cluster.kill_process("node-2");
+        cluster.end_attachment(VOLUME).await;
+        let request_count = count_messages(&cluster, |message| {
+            message.is_request::<RaiseFloor>()
+                || message.is_request::<RaiseFloors>()
+                || message.is_request::<CheckReboot>()
+        });
+
+        let blocks = BLOCKS_PER_STRIPE as u64..1000 * BLOCKS_PER_STRIPE as u64;
+        cluster.discard(READER, VOLUME, convert_to_pages(blocks)).await.unwrap();
+
+        let group_ids = list_groups_of(&cluster, NODES);
+        assert_eq!(list_floor_states(&cluster, VOLUME, &group_ids), [true].into());
+        assert!(request_count.get() < 64, "request_count={request_count:?}");
     });
 }
 
@@ -135,7 +160,7 @@ fn replaces_member_without_storing_or_listing_floors_of_each_group() {
         let values = create_unclean_volumes(&cluster).await;
         join_all(values.iter().map(|(name, _)| read_unwritten_blocks(&cluster, name))).await;
         assert_eq!(list_floor_states(&cluster, "volume-0", &joined_ids), [true].into());
-        let listing_count = count_listings(&cluster);
+        let listing_count = count_messages(&cluster, is_listing);
 
         cluster.remove_node("node-3").await.unwrap();
 
@@ -262,7 +287,12 @@ fn merge_floors_beside_missed_write(cluster_version: ClusterVersion, expects_flo
 
 #[test]
 fn merges_floors_without_waiting_for_groups_whose_partners_are_both_silent() {
+    [ClusterVersion::V4, ClusterVersion::V5].into_iter().for_each(merge_floors_beside_silent_nodes);
+}
+
+fn merge_floors_beside_silent_nodes(cluster_version: ClusterVersion) {
     let options = ClusterOptions {
+        cluster_version,
         node_slot_counts: vec![100; 4],
         configure_node: |config, _| config.floor_merge_fraction = 0.0,
         ..create_options(100, 1024)

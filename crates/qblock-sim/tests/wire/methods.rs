@@ -75,7 +75,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     rows: GrantRows, RequestRows, CountFreeRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode,
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
-    floor: ListVolumeEntries, ListFloors;
+    floor: ListVolumeEntries, ListFloors, RaiseFloors;
     change: OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     change: ListDifferentEntries, VoteOnAborts, ReadPartialCopy;
