@@ -30,6 +30,10 @@ use crate::{Frame, FrameKind, Link, MAX_MESSAGE_BYTES, Network, PeerIdentity, Rp
 
 /// A call fails with [`RpcError::QueueFull`] while at least this much is waiting to be sent.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// A connection without a reply for this long is rarely used. For as long after its next call, it stops
+/// its timer whenever no call remains, because each expiry would wake the thread for that connection
+/// alone. A busy connection keeps its timer, which costs less than one for each call.
+const IDLE_DURATION: Duration = Duration::from_millis(100);
 
 /// A connection to a server. Clones share it; it closes when all clones and [`Call`]s are dropped.
 ///
@@ -59,7 +63,9 @@ struct State {
     scheduler: Scheduler<Frame<Segments>>,
     waiting_writes: FxHashMap<LagTicket, oneshot::Sender<()>>,
     last_reply_time: Instant,
-    /// No later than the deadline of any call. A reply does not change it.
+    /// The start of the latest call that followed [`IDLE_DURATION`] without a reply.
+    idle_end_time: Instant,
+    /// No later than the deadline of any call.
     timeout_check_time: Option<Instant>,
     scheduler_timer_time: Option<Instant>,
     task_waker: Waker,
@@ -85,6 +91,7 @@ impl Connection {
             scheduler: Scheduler::new(now),
             waiting_writes: FxHashMap::default(),
             last_reply_time: now,
+            idle_end_time: now,
             timeout_check_time: None,
             scheduler_timer_time: None,
             task_waker: Waker::noop().clone(),
@@ -316,6 +323,9 @@ impl State {
         let flow = demand.as_ref().map(|demand| (demand.kind, demand.volume_id));
         let call = PendingCall { callback: Some(callback), flow, start_time: now, timeout };
         self.calls.insert(call_id, call);
+        if now >= self.last_reply_time + IDLE_DURATION {
+            self.idle_end_time = now;
+        }
         if let Some(deadline) = now.checked_add(timeout)
             && self.timeout_check_time.is_none_or(|time| deadline < time)
         {
@@ -391,7 +401,11 @@ impl State {
             self.scheduler.handle_reply(call_id, feedback, self.last_reply_time);
             self.perform_actions();
         }
-        self.calls.remove(&call_id)?.callback
+        let call = self.calls.remove(&call_id)?;
+        if self.calls.is_empty() && self.last_reply_time < self.idle_end_time + IDLE_DURATION {
+            self.timeout_check_time = None;
+        }
+        call.callback
     }
 
     fn get_transfer_time(&self) -> Option<Instant> {
@@ -478,7 +492,7 @@ struct ConnectionTask(Rc<Multiplexer>);
 
 impl ConnectionTask {
     async fn run(self, mut connecting: LocalBoxFuture<'static, Result<Rc<dyn Link>, RpcError>>) {
-        let mut timer = pin!(sleep_until(Instant::now()));
+        let mut timer = pin!(None);
         poll_fn(|context| {
             self.0.state.borrow_mut().task_waker.clone_from(context.waker());
             if matches!(self.0.state.borrow().phase, Phase::Connecting { .. })
@@ -517,13 +531,13 @@ impl ConnectionTask {
         }
     }
 
-    fn poll_timer(&self, context: &mut Context<'_>, mut timer: Pin<&mut Sleep>) {
+    fn poll_timer(&self, context: &mut Context<'_>, mut timer: Pin<&mut Option<Sleep>>) {
         loop {
-            let Some(time) = self.0.state.borrow().get_timer_time() else { return };
-            if timer.deadline() != time {
-                timer.as_mut().reset(time);
+            let Some(time) = self.0.state.borrow().get_timer_time() else { return timer.set(None) };
+            if timer.as_ref().get_ref().as_ref().map(Sleep::deadline) != Some(time) {
+                timer.set(Some(sleep_until(time)));
             }
-            if timer.as_mut().poll(context).is_pending() {
+            if timer.as_mut().as_pin_mut().is_some_and(|it| it.poll(context).is_pending()) {
                 return;
             }
             if self.0.state.borrow_mut().handle_timer(Instant::now().max(time)) {
@@ -551,5 +565,45 @@ impl Drop for ConnectionTask {
         self.0.close();
         let calls = mem::take(&mut self.0.state.borrow_mut().calls);
         drop(calls);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::define_methods;
+    use serde::{Deserialize, Serialize};
+    use tokio::task::LocalSet;
+    use tokio::time::sleep;
+
+    use super::{Connection, Duration, IDLE_DURATION, Role, spawn_local};
+    use crate::{MemoryNetwork, Router};
+
+    #[derive(Serialize, Deserialize)]
+    struct Ping;
+
+    define_methods! {
+        1: Ping => (), [Gateway];
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keeps_timer_after_last_reply_only_while_calls_are_frequent() {
+        let test = async {
+            let memory = MemoryNetwork::default();
+            let listener = memory.create_endpoint(Role::Node, "server").listen("server").unwrap();
+            spawn_local(Router::new(drop).route(async |_, Ping| {}).serve(listener));
+            let network = memory.create_endpoint(Role::Gateway, "gateway");
+            let connection = Connection::connect(&network, "server", Role::Node);
+            let has_timer_after_calls = async |interval| {
+                for _ in 0..10 {
+                    sleep(interval).await;
+                    connection.call_with_timeout(&Ping, Duration::from_secs(5)).await.unwrap();
+                }
+                connection.borrow_state().get_timer_time().is_some()
+            };
+
+            assert!(has_timer_after_calls(IDLE_DURATION / 2).await);
+            assert!(!has_timer_after_calls(IDLE_DURATION * 2).await);
+        };
+        LocalSet::new().run_until(test).await;
     }
 }
