@@ -38,4 +38,4 @@ The first three changes were measured only together. The last one's gain is with
 The longest write is still 440 ms above that without a loss. It is three or four round trips to the slow member, of 100 to 380 ms each: the stage, the accept, a second phase (R15) and the positions.
 
 Beside a node that pauses for 180 ms of every 200, each of those steps can likewise meet a pause. Two waits then push a step into the next pause: the 20 ms for a silent third member's reservation,
-and the wait for the third vote of a member that has just fallen silent. The longest light write of such a run took 372 ms.
+and the wait for the third vote of a member that has just fallen silent. The longest light write of such a run took 376 ms before these changes, and 377 after them, so the target of 200 ms is still missed.
