@@ -40,8 +40,8 @@ fn delays_no_light_volume_at_any_latency_of_third_disk() {
 #[test]
 fn delays_no_heavy_volume_once_third_member_takes_seconds() {
     run_testbed(3, 1, 1, async |testbed| {
-        testbed.cluster.get_disk("node-0").set_latency(SECOND..=3 * SECOND);
-        let loads = [create_writes(4 * KIB, 1)];
+        testbed.cluster.get_disk("node-0").set_latency(2 * SECOND..=3 * SECOND);
+        let loads = [create_writes(4 * KIB, 8)];
         testbed.run_loads(&loads, 3 * SECOND).await;
 
         let durations = list_longest_writes(&testbed.run_loads(&loads, 10 * SECOND).await);
