@@ -1,6 +1,7 @@
 //! The results of the digest comparisons with each partner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
 use qblock_protocol::message::repair::GroupHeader;
@@ -17,6 +18,8 @@ type Outcome = Option<(GroupEpoch, u64)>;
 #[derive(Default)]
 pub(crate) struct Comparisons {
     groups: BTreeMap<GroupId, SmallVec<[(NodeId, Outcome); REPLICA_COUNT - 1]>>,
+    /// The groups that the next round must examine even if their digests stay the same.
+    unchecked_ids: BTreeSet<GroupId>,
     reply_count: u64,
     heartbeat_reply_time: Option<Instant>,
 }
@@ -35,6 +38,11 @@ impl Comparisons {
         let outcomes = self.groups.entry(header.group_id).or_default();
         outcomes.retain(|(node_id, _)| *node_id != partner_id);
         outcomes.push((partner_id, equal_digest.map(|digest| (header.group_epoch, digest))));
+        self.unchecked_ids.extend(equal_digest.is_none().then_some(header.group_id));
+    }
+
+    pub fn handle_group_change(&mut self, group_id: GroupId) {
+        self.unchecked_ids.extend(self.groups.contains_key(&group_id).then_some(group_id));
     }
 
     pub fn handle_heartbeat_reply(&mut self, now: Instant) {
@@ -54,20 +62,22 @@ impl Comparisons {
         self.reply_count
     }
 
-    pub fn list_group_ids(&self) -> Vec<GroupId> {
-        self.groups.keys().copied().collect()
+    pub fn take_unchecked_ids(&mut self) -> BTreeSet<GroupId> {
+        mem::take(&mut self.unchecked_ids)
     }
 
     pub fn clear_results(&mut self) {
-        self.groups.clear();
+        self.unchecked_ids.extend(mem::take(&mut self.groups).into_keys());
     }
 
-    pub fn remove_group(&mut self, group_id: GroupId) {
+    /// Forgets the group's results. One with entries stays unchecked, because this node may vote later.
+    pub fn remove_group(&mut self, group_id: GroupId, has_entries: bool) {
         self.groups.remove(&group_id);
+        self.unchecked_ids.extend(has_entries.then_some(group_id));
     }
 
     /// Returns those of `partner_ids` that were not equal at this epoch and digest, and forgets the
-    /// group's other partners.
+    /// group's other partners. The group stays unchecked until there are none.
     pub fn select_due_partners(
         &mut self,
         header: GroupHeader,
@@ -77,11 +87,10 @@ impl Comparisons {
         let outcomes = self.groups.entry(header.group_id).or_default();
         outcomes.retain(|(node_id, _)| partner_ids.contains(node_id));
         let current = Some((header.group_epoch, digest));
-        partner_ids
-            .iter()
-            .copied()
-            .filter(|&node_id| !outcomes.contains(&(node_id, current)))
-            .collect()
+        let due_ids = partner_ids.iter().copied().filter(|&id| !outcomes.contains(&(id, current)));
+        let due_ids = Vec::from_iter(due_ids);
+        self.unchecked_ids.extend((!due_ids.is_empty()).then_some(header.group_id));
+        due_ids
     }
 }
 
@@ -104,5 +113,35 @@ mod tests {
         assert_eq!(comparisons.select_due_partners(HEADER, 7, &PARTNERS), [PARTNERS[1]]);
         assert_eq!(comparisons.select_due_partners(HEADER, 8, &PARTNERS), PARTNERS);
         assert_eq!(comparisons.select_due_partners(next_header, 7, &PARTNERS), PARTNERS);
+    }
+
+    #[test]
+    fn leaves_equal_group_out_of_rounds_until_its_entry_or_a_result_changes() {
+        let changes: [fn(&mut Comparisons); 3] = [
+            |comparisons| comparisons.handle_group_change(HEADER.group_id),
+            |comparisons| comparisons.handle_result(PARTNERS[0], HEADER, None),
+            Comparisons::clear_results,
+        ];
+        for apply_change in changes {
+            let mut comparisons = Comparisons::default();
+            comparisons.select_due_partners(HEADER, 7, &PARTNERS);
+            assert_eq!(comparisons.take_unchecked_ids().len(), 1);
+            PARTNERS.iter().for_each(|&id| comparisons.handle_result(id, HEADER, Some(7)));
+            comparisons.select_due_partners(HEADER, 7, &PARTNERS);
+            assert_eq!(comparisons.take_unchecked_ids().len(), 0);
+
+            apply_change(&mut comparisons);
+
+            assert_eq!(comparisons.take_unchecked_ids().len(), 1);
+        }
+    }
+
+    #[test]
+    fn keeps_no_result_for_group_that_is_empty_on_both_nodes() {
+        let mut comparisons = Comparisons::default();
+
+        comparisons.handle_result(PARTNERS[0], HEADER, Some(0));
+
+        assert_eq!(comparisons.groups.len(), 0);
     }
 }

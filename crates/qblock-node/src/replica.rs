@@ -104,6 +104,8 @@ impl Replica {
     pub fn handle_state_update(&self, update: &StateUpdate) {
         self.journal.append_state(update);
         if !update.groups.is_empty() {
+            let mut comparisons = self.comparisons.borrow_mut();
+            update.groups.iter().for_each(|&(id, _)| comparisons.handle_group_change(id));
             self.events.groups_changed.notify_one();
         }
         if let Some(settings) = &update.settings {

@@ -1,7 +1,7 @@
 //! Finds missed writes that no hint reports, by comparing digests with each partner.
 //!
 //! A node compares a group only if its own digest or the epoch changed since the two were last
-//! equal, or the partner reported a difference. Idle nodes therefore exchange nothing.
+//! equal, or the partner reported a difference. Idle nodes therefore exchange nothing, and examine no group.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -224,14 +224,12 @@ async fn wait_for_hints(replica: &Replica) {
 
 /// Returns the groups to compare with each partner, and removes former groups and partners.
 async fn select_due_groups(replica: &Replica, round: &Round) -> BTreeMap<NodeId, Vec<GroupHeader>> {
-    let mut group_ids = replica.comparisons.borrow().list_group_ids();
-    group_ids.extend(replica.store.list_group_ids());
+    let mut group_ids = replica.comparisons.borrow_mut().take_unchecked_ids();
+    group_ids.append(&mut replica.store.take_changed_group_ids());
     if replica.events.may_have_missed_writes.get() {
         // The missed writes can be the first ones of their group.
         group_ids.extend(replica.groups.borrow().iter().map(|(group_id, _)| group_id));
     }
-    group_ids.sort();
-    group_ids.dedup();
     let mut due_groups = BTreeMap::<NodeId, Vec<GroupHeader>>::new();
     for (index, group_id) in (1..).zip(group_ids) {
         if index % ROUND_BATCH_SIZE == 0 {
@@ -239,7 +237,8 @@ async fn select_due_groups(replica: &Replica, round: &Round) -> BTreeMap<NodeId,
         }
         let mut comparisons = replica.comparisons.borrow_mut();
         let Some(group) = replica.voter.get_voting_group(group_id) else {
-            comparisons.remove_group(group_id);
+            let has_entries = replica.store.get_group_counts(group_id).entry_count > 0;
+            comparisons.remove_group(group_id, has_entries);
             continue;
         };
         let header = GroupHeader { group_id, group_epoch: group.epoch };
@@ -250,7 +249,7 @@ async fn select_due_groups(replica: &Replica, round: &Round) -> BTreeMap<NodeId,
             round.uncompared_ids.borrow_mut().insert(group_id);
         }
         if due_ids.is_empty() && digest == 0 && !replica.events.may_have_missed_writes.get() {
-            comparisons.remove_group(group_id);
+            comparisons.remove_group(group_id, false);
         }
         for partner_id in due_ids {
             due_groups.entry(partner_id).or_default().push(header);

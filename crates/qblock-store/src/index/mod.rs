@@ -82,6 +82,10 @@ impl Index {
         &self.totals
     }
 
+    pub fn take_changed_group_ids(&mut self) -> BTreeSet<GroupId> {
+        std::mem::take(&mut self.totals.changed_group_ids).into_iter().collect()
+    }
+
     pub fn row_digest(&self) -> RowDigest {
         self.row_digest
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Add, RangeInclusive, Sub};
 
 use qblock_protocol::{BlockKey, GroupId, LayerId, PayloadStatus, RecordKind, VolumeId, guard};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Entry;
 use crate::scope::{compute_bucket_index, compute_entry_digest};
@@ -80,6 +80,8 @@ pub(crate) struct Totals {
     /// The sum of all increases of `unreplicated_count`.
     pub added_unreplicated_total: u64,
     groups: FxHashMap<GroupId, Box<GroupTotals>>,
+    /// The groups whose digests have changed since this set was last taken.
+    pub changed_group_ids: FxHashSet<GroupId>,
     /// Counts required groups only, apart from a recount in progress.
     layers: BTreeMap<(VolumeId, LayerId), EntryCounts>,
 }
@@ -129,6 +131,7 @@ impl Totals {
             let stripe_index = key.block_index.to_stripe_index();
             group.bucket_digests[compute_bucket_index(key.volume_id, stripe_index)] ^=
                 old.digest ^ new.digest;
+            self.changed_group_ids.insert(group_id);
         }
         group.counts = group.counts + new.counts - old.counts;
         if group.counts.entry_count == 0 {

@@ -1,6 +1,6 @@
 //! Queries that the in-memory index answers. Their results may not be durable yet (R1).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use qblock_protocol::{
@@ -160,6 +160,12 @@ impl Store {
     /// Promises, commit marks and payload status do not affect it.
     pub fn get_group_digest(&self, group_id: GroupId) -> u64 {
         self.get_bucket_digests(group_id).iter().fold(0, |digest, bucket| digest ^ bucket)
+    }
+
+    /// Returns the groups whose digests have changed since the previous call. The first call also
+    /// returns all that had entries when the store was opened.
+    pub fn take_changed_group_ids(&self) -> BTreeSet<GroupId> {
+        self.engine.update_state(|state| state.index.take_changed_group_ids())
     }
 
     /// Returns the digests whose XOR is [`Self::get_group_digest`]. See [`Scope::GroupBuckets`].
