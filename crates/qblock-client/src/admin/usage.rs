@@ -9,10 +9,12 @@ use futures::stream::FuturesUnordered;
 use qblock_protocol::message::control::{ClientAction, VolumeTraffic};
 use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeUsage};
 use qblock_protocol::message::traffic::{
-    ListRepairedBytes, ListRequestRates, RequestRateList, iter_serving_gateway_names,
+    GrowthWindow, ListRepairedBytes, ListRequestRates, MAX_RATE_WINDOW, MeasureGrowth,
+    RequestRateList, VolumeCounters, iter_serving_gateway_names,
 };
 use qblock_protocol::{
-    ClusterState, LayerId, NodeId, STRIPE_BYTES, VolumeEntry, VolumeId, compute_device_bytes,
+    ClusterState, ClusterVersion, LayerId, NodeId, STRIPE_BYTES, VolumeEntry, VolumeId,
+    compute_device_bytes,
 };
 use qblock_quorum::CallError;
 use serde::Serialize;
@@ -21,6 +23,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::coverage::Coverage;
 use super::{Admin, AdminError};
 
+/// The latency, and the growth on a node without a history, are measured for this long.
+const RECENT_USAGE_INTERVAL: Duration = Duration::from_secs(1);
 /// Without a leader, the usage is reported without latencies and request rates.
 const TRAFFIC_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -72,22 +76,12 @@ struct Totals {
     accepts_per_second: f64,
 }
 
-/// One volume's counters on one node.
-#[derive(Clone, Copy, Default)]
-struct Counters {
-    required_bytes: u64,
-    repaired_bytes: u64,
-    accept_count: u64,
-}
-
 /// Keyed by volume and gateway name.
 type GatewayTraffic = BTreeMap<(String, String), VolumeTraffic>;
 
 struct NodeSamples {
-    earlier: BTreeMap<VolumeId, Counters>,
-    later: BTreeMap<VolumeId, Counters>,
+    growth: GrowthWindow,
     usages: Vec<VolumeUsage>,
-    interval: Duration,
 }
 
 impl Admin {
@@ -97,6 +91,23 @@ impl Admin {
         &self,
         volume_name: Option<&str>,
         interval: Duration,
+        rate_window: Duration,
+    ) -> Result<UsageReport, AdminError> {
+        self.collect_usage(volume_name, Some(interval), rate_window).await
+    }
+
+    /// Reports the rates of the last minute. For the growth, time in which a node was full does not count.
+    pub async fn measure_recent_usage(
+        &self,
+        volume_name: Option<&str>,
+    ) -> Result<UsageReport, AdminError> {
+        self.collect_usage(volume_name, None, MAX_RATE_WINDOW).await
+    }
+
+    async fn collect_usage(
+        &self,
+        volume_name: Option<&str>,
+        interval: Option<Duration>,
         rate_window: Duration,
     ) -> Result<UsageReport, AdminError> {
         self.check_action(ClientAction::InspectCluster).await?;
@@ -127,7 +138,7 @@ impl Admin {
             }
         };
         let measure_requests = async {
-            let traffic = self.measure_traffic(interval).await;
+            let traffic = self.measure_traffic(interval.unwrap_or(RECENT_USAGE_INTERVAL)).await;
             let request = ListRequestRates { window: rate_window };
             let rates = timeout(TRAFFIC_TIMEOUT, self.query_leader(&request)).await;
             (traffic, rates.ok().and_then(Result::ok))
@@ -197,20 +208,28 @@ impl Admin {
         &self,
         node_id: NodeId,
         request: &GetVolumeUsage,
-        interval: Duration,
+        interval: Option<Duration>,
     ) -> Result<NodeSamples, CallError> {
         let (_, earlier) = self.fetch_node_counters(node_id, request).await?;
         let start_time = Instant::now();
-        sleep(interval).await;
+        sleep(interval.unwrap_or(RECENT_USAGE_INTERVAL)).await;
         let (usages, later) = self.fetch_node_counters(node_id, request).await?;
-        Ok(NodeSamples { earlier, later, usages, interval: start_time.elapsed() })
+        let mut growth = GrowthWindow::compute(start_time.elapsed(), &earlier, &later);
+        if interval.is_none() && self.cluster.state().cluster_version() >= ClusterVersion::V5 {
+            let history = self.cluster.call_node(node_id, &MeasureGrowth).await?;
+            // A node that has been full since its start has no history.
+            if history.duration > growth.duration {
+                growth = history;
+            }
+        }
+        Ok(NodeSamples { growth, usages })
     }
 
     async fn fetch_node_counters(
         &self,
         node_id: NodeId,
         request: &GetVolumeUsage,
-    ) -> Result<(Vec<VolumeUsage>, BTreeMap<VolumeId, Counters>), CallError> {
+    ) -> Result<(Vec<VolumeUsage>, BTreeMap<VolumeId, VolumeCounters>), CallError> {
         let (usages, repaired_bytes) = join(
             self.cluster.call_node(node_id, request),
             self.cluster.call_node(node_id, &ListRepairedBytes),
@@ -218,33 +237,17 @@ impl Admin {
         .await;
         // A node of an earlier build lacks the second method.
         let (usages, repaired_bytes) = (usages?, repaired_bytes.unwrap_or_default());
-        let counters = usages.iter().map(|usage| {
-            let counters = Counters {
-                required_bytes: usage.layers.iter().map(|layer| layer.required_bytes).sum(),
-                repaired_bytes: repaired_bytes.get(&usage.volume_id).copied().unwrap_or(0),
-                accept_count: usage.activity.write_count,
-            };
-            (usage.volume_id, counters)
-        });
-        let counters = counters.collect();
+        let counters = VolumeCounters::collect(&usages, &repaired_bytes);
         Ok((usages, counters))
     }
 }
 
 fn add_samples(totals: &mut BTreeMap<VolumeId, Totals>, samples: &NodeSamples) {
-    let seconds = samples.interval.as_secs_f64();
-    for volume_id in BTreeSet::from_iter(samples.earlier.keys().chain(samples.later.keys())) {
-        let [earlier, later] = [&samples.earlier, &samples.later]
-            .map(|counters| counters.get(volume_id).copied().unwrap_or_default());
-        let change_bytes = later.required_bytes as f64 - earlier.required_bytes as f64;
-        // The other counters return to zero when the node restarts.
-        let repaired_bytes = later.repaired_bytes.saturating_sub(earlier.repaired_bytes) as f64;
-        let accept_count = later.accept_count.saturating_sub(earlier.accept_count) as f64;
-        let totals = totals.entry(*volume_id).or_default();
-        // The repair of an overwritten block takes no additional space.
-        totals.growth_bytes_per_second +=
-            (change_bytes - change_bytes.clamp(0.0, repaired_bytes)) / seconds;
-        totals.accepts_per_second += accept_count / seconds;
+    let seconds = samples.growth.duration.as_secs_f64();
+    for (&volume_id, growth) in &samples.growth.volumes {
+        let totals = totals.entry(volume_id).or_default();
+        totals.growth_bytes_per_second += growth.growth_bytes / seconds;
+        totals.accepts_per_second += growth.accept_count as f64 / seconds;
     }
     for usage in &samples.usages {
         let layer_bytes = &mut totals.entry(usage.volume_id).or_default().layer_bytes;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use qblock_protocol::{BlockKey, Member, StateUpdate};
 
 use super::admission::WriteAdmission;
+use super::growth::GrowthHistory;
 use super::key_order::KeyLocks;
 use super::vote_queue::VoteQueue;
 use crate::missing_copies::MissingCopies;
@@ -18,10 +19,11 @@ use crate::repair::HintSender;
 use crate::replica::Replica;
 use crate::rows::Rows;
 
-/// Serves prepares, stages, accepts and commit marks. It owns only the clients' space.
+/// Serves prepares, stages, accepts and commit marks. It owns only the clients' space, and its history.
 pub(crate) struct Acceptor {
     replica: Rc<Replica>,
     pub(super) admission: WriteAdmission,
+    pub(super) growth: GrowthHistory,
     pub(super) key_locks: KeyLocks,
     pub(super) votes: VoteQueue,
     pub(super) pending_limits: Rc<PendingLimits>,
@@ -55,6 +57,7 @@ impl Acceptor {
             votes: VoteQueue::new(replica.clone()),
             replica,
             admission,
+            growth: GrowthHistory::default(),
             key_locks: KeyLocks::default(),
             pending_limits,
             rows,
@@ -68,7 +71,12 @@ impl Acceptor {
     pub async fn run(self: Rc<Self>) {
         let list_partners = || count_shared_groups(&self).into_keys().collect();
         let add_rows = |row_count| self.rows.add_unconfirmed_rows(None, row_count);
-        tokio::join!(biased; self.admission.run_expiry(), self.pending_limits.run(list_partners, add_rows));
+        tokio::join!(
+            biased;
+            self.admission.run_expiry(),
+            self.pending_limits.run(list_partners, add_rows),
+            self.growth.run(&self),
+        );
     }
 
     pub async fn run_vote_queue(self: Rc<Self>) {

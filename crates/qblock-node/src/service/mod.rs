@@ -9,6 +9,7 @@ mod credits;
 mod discard_queue;
 mod expired_slots;
 mod granted_rows;
+mod growth;
 mod inspect;
 mod key_order;
 mod leaderless_gateways;
@@ -31,7 +32,7 @@ use std::rc::Rc;
 
 use qblock_protocol::message::link::ListConnectedGateways;
 use qblock_protocol::message::session::StoreFence;
-use qblock_protocol::message::traffic::ListRepairedBytes;
+use qblock_protocol::message::traffic::{ListRepairedBytes, MeasureGrowth};
 use qblock_rpc::Router;
 
 pub(crate) use self::acceptor::Acceptor;
@@ -99,5 +100,8 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(replica, async |replica: &Replica, ListRepairedBytes| {
             replica.activity.list_repaired_bytes()
         }))
+        .route(async |session: Rc<Session>, MeasureGrowth| {
+            session.acceptor.growth.measure_growth(&session.acceptor).await
+        })
         .route(bind_handler(replica, snapshot_usage::handle_measure_snapshots))
 }

@@ -253,6 +253,23 @@ fn reports_no_growth_during_repair_of_idle_volume_and_no_usage_without_nodes() {
 }
 
 #[test]
+fn reports_growth_of_last_minute_in_which_nodes_were_not_full() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
+        let admin = cluster.connect_admin();
+        let has_growth = async |delay| {
+            sleep(Duration::from_secs(delay)).await;
+            admin.measure_recent_usage(None).await.unwrap().volumes[0].growth_bytes_per_second > 0.0
+        };
+
+        write_data(&volume, 0, 200 * BLOCK, 1).await;
+        assert_eq!([has_growth(30).await, has_growth(60).await], [true, false]);
+
+        write_data(&volume, 200 * BLOCK, 180 * BLOCK, 1).await;
+        assert!(has_growth(180).await);
+    });
+}
+
+#[test]
 fn reports_no_growth_during_repair_of_volume_that_is_only_overwritten() {
     run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
         let admin = cluster.connect_admin();

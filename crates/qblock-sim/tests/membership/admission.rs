@@ -111,9 +111,13 @@ fn admits_group_whose_outdated_surplus_copies_exceed_fill_of_offer() {
     });
 }
 
-#[test]
-fn queues_second_replacement_only_if_sender_accepts_busy_receiver() {
-    Cluster::run(ClusterOptions { group_count: 8, ..Default::default() }, async |cluster| {
+/// Offers node-0 one group for each `(index, reason, prefers_idle_receiver)`. No join ends.
+fn check_concurrent_offers(
+    group_count: u32,
+    offers: &[(usize, ChangeReason, bool)],
+    expected_statuses: &[OfferStatus],
+) {
+    Cluster::run(ClusterOptions { group_count, ..Default::default() }, async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
         sleep(OBSERVATION_PERIOD).await;
         cluster.network().add_rule(RuleAction::Hold, Message::is_request::<FindSettledGroups>);
@@ -123,13 +127,12 @@ fn queues_second_replacement_only_if_sender_accepts_busy_receiver() {
                 .filter(|(_, group)| !group.involves_node(joining.node_id))
                 .map(|(group_id, group)| (group_id, group.members[0])),
         );
-        let mut statuses = Vec::new();
 
-        for (index, prefers_idle_receiver) in [(0, true), (1, true), (1, false)] {
+        let calls = offers.iter().map(async |&(index, reason, prefers_idle_receiver)| {
             let (group_id, leaving) = groups[index];
             let offer = Offer {
                 change: ReplicaSetChange { leaving, joining },
-                reason: ChangeReason::Replacement,
+                reason,
                 groups: vec![(group_id, 10)],
                 max_fill: 1.0,
                 is_deferrable: false,
@@ -137,41 +140,28 @@ fn queues_second_replacement_only_if_sender_accepts_busy_receiver() {
             };
             let request = OfferGroups { update: Default::default(), offer };
             let sender = cluster.get_node("node-1").unwrap().cluster().clone();
-            statuses.push(sender.call_node(joining.node_id, &request).await.unwrap().status);
-        }
+            sender.call_node(joining.node_id, &request).await.unwrap().status
+        });
 
-        assert_eq!(statuses, [OfferStatus::InProgress, OfferStatus::Busy, OfferStatus::InProgress]);
+        assert_eq!(join_all(calls).await, expected_statuses);
     });
 }
 
 #[test]
+fn queues_second_replacement_only_if_sender_accepts_busy_receiver() {
+    let offers = [(0, true), (1, true), (1, false)]
+        .map(|(index, prefers_idle)| (index, ChangeReason::Replacement, prefers_idle));
+    let statuses = [OfferStatus::InProgress, OfferStatus::Busy, OfferStatus::InProgress];
+
+    check_concurrent_offers(8, &offers, &statuses);
+}
+
+#[test]
 fn admits_replacement_while_relocations_take_all_joins() {
-    Cluster::run(ClusterOptions { group_count: 32, ..Default::default() }, async |cluster| {
-        cluster.create_volume(VOLUME, false).await.unwrap();
-        sleep(OBSERVATION_PERIOD).await;
-        cluster.network().add_rule(RuleAction::Hold, Message::is_request::<FindSettledGroups>);
-        let joining = cluster.borrow_state().find_node("node-0").unwrap().to_member();
-        let groups = Vec::from_iter(
-            (cluster.borrow_state().iter_groups())
-                .filter(|(_, group)| !group.involves_node(joining.node_id))
-                .map(|(group_id, group)| (group_id, group.members[0])),
-        );
-        let reasons = [ChangeReason::Full; 5].into_iter().chain([ChangeReason::Replacement]);
+    let mut offers = Vec::from_iter((0..5).map(|index| (index, ChangeReason::Full, false)));
+    offers.push((5, ChangeReason::Replacement, false));
+    let mut statuses = vec![OfferStatus::InProgress; 6];
+    statuses[4] = OfferStatus::Busy;
 
-        let calls = reasons.zip(groups).map(async |(reason, (group_id, leaving))| {
-            let offer = Offer {
-                change: ReplicaSetChange { leaving, joining },
-                reason,
-                groups: vec![(group_id, 10)],
-                max_fill: 1.0,
-                is_deferrable: false,
-                prefers_idle_receiver: false,
-            };
-            let request = OfferGroups { update: Default::default(), offer };
-            let sender = cluster.get_node("node-1").unwrap().cluster().clone();
-            sender.call_node(joining.node_id, &request).await.unwrap().status
-        });
-
-        assert_eq!(join_all(calls).await[4..], [OfferStatus::Busy, OfferStatus::InProgress]);
-    });
+    check_concurrent_offers(32, &offers, &statuses);
 }

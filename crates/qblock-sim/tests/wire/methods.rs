@@ -84,7 +84,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     relay: PollRelay, DeliverPacket, OpenRelay, SetRelayedPeer;
     link: AnnounceLeaderlessGateway, ListLeaderlessGateways;
     link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus, ListConnectedGateways;
-    traffic: ReportCompletedRequests, ListRequestRates, ListRepairedBytes;
+    traffic: ReportCompletedRequests, ListRequestRates, ListRepairedBytes, MeasureGrowth;
     authority: RequestCertificate;
     session: FencePredecessor;
     control: AdministerWithOptions, RecordAction, DelegatePush, DelegateFence, DelegateAnnouncementCheck;

@@ -6,20 +6,17 @@ use anyhow::Result;
 use clap::{Args, ValueEnum};
 use qblock_client::admin::{Admin, UsageReport, UsageSummary};
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::message::traffic::MAX_RATE_WINDOW;
 
 use super::GlobalOptions;
 use crate::output::{format_list, format_table, start_spinner};
 use crate::units::{format_size, parse_count, parse_duration, parse_name};
-
-const DEFAULT_GROWTH_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct UsageArguments {
     /// [default: all volumes]
     #[arg(value_parser = parse_name)]
     name: Option<String>,
-    /// Time over which the rates are measured [default: the last minute for requests, 1s for growth]
+    /// Time over which the rates are measured [default: the last minute; for the growth on a full node, the minute before it filled]
     #[arg(long, value_parser = parse_duration)]
     interval: Option<Duration>,
     /// List the highest first
@@ -61,9 +58,11 @@ pub(super) async fn print_usage(
     arguments: UsageArguments,
 ) -> Result<()> {
     let spinner = start_spinner("Measuring");
-    let [interval, rate_window] = [DEFAULT_GROWTH_INTERVAL, MAX_RATE_WINDOW]
-        .map(|default| arguments.interval.unwrap_or(default));
-    let mut report = admin.measure_usage(arguments.name.as_deref(), interval, rate_window).await?;
+    let name = arguments.name.as_deref();
+    let mut report = match arguments.interval {
+        Some(interval) => admin.measure_usage(name, interval, interval).await?,
+        None => admin.measure_recent_usage(name).await?,
+    };
     drop(spinner);
     let UsageArguments { sort, top, pool, .. } = arguments;
     if let Some(name) = pool {

@@ -4,8 +4,7 @@ Step 1 of "When the cluster is full" in docs/operate.md identifies that volume b
 """
 
 import nbd
-from repeated_scenario import run_repeatedly
-from separate_processes import BLOCK_BYTES, GIB, MIB, Cluster
+from separate_processes import BLOCK_BYTES, GIB, MIB, Cluster, run_scenario
 
 
 def fill_cluster(handle):
@@ -33,4 +32,4 @@ def list_failures():
         return []
 
 
-run_repeatedly(list_failures)
+run_scenario(list_failures)
