@@ -22,6 +22,8 @@ and its budget counted only completed moves. Each result started a plan, which t
 In an evenly full cluster, a node makes no further offer after a refused one until it has fetched the receivers' space again, which is every 3 s at that size.
 A plan tests a receiver's space before its failure domain.
 
+In one run with this fix and other changes, the medians were 9 and 13 ms while filling, and 4 and 11 ms once full. The pending changes fell to 50 within 15 s, and then to 0.
+
 ## Test
 
 `repeats_refused_relocation_in_full_cluster_only_with_new_candidates` in the node's planner.

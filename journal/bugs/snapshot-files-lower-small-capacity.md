@@ -11,6 +11,7 @@ The node therefore added two files of 3.3 MiB, and the areas remained unused.
 
 A new store's areas have 56 bytes per group, as far as each takes a 90th of the quota. With the default group count, that holds about 5,000 volumes from 320 MiB on.
 Existing stores keep their areas, and nodes from 16 GiB on are unaffected. Reusing the areas of a store that has outgrown them would change the format.
+The benchmark then filled 92.6%.
 
 ## Cost
 
