@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qblock_protocol::message::pending_limit::{LimitReport, LimitSuspension, PendingLimit};
-use qblock_protocol::{Member, NodeId, Revision, guard};
+use qblock_protocol::{BLOCKS_PER_STRIPE, Member, NodeId, Revision, guard};
 use tokio::time::Instant;
 
 use super::ledger::{IssuedLimit, LimitChange};
@@ -12,6 +12,10 @@ use super::ledger::{IssuedLimit, LimitChange};
 /// Highest limit that the recovery reserve alone gives, and the highest that free slots add up to.
 const MAX_RESERVE_LIMIT: u32 = 1024;
 const MAX_BORROWED_LIMIT: u32 = 256;
+/// Holds a whole stripe beside a few small writes.
+const MAX_EXTRA_LIMIT: u32 = BLOCKS_PER_STRIPE as u32 + 4;
+/// No partner gets a larger part of the extra slots than one in this many, because a silent one keeps it.
+const MIN_EXTRA_DIVISOR: u32 = 16;
 /// A limit is set again once it differs from its plan by more than this fraction.
 const DRIFT_DIVISOR: u32 = 4;
 /// Delay after a partner's reply, and the longest one after a failure.
@@ -25,8 +29,21 @@ pub(super) struct SlotBudget {
     pub reserve_slots: u32,
     /// Free slots that new blocks do not need yet.
     pub borrowed_slots: u32,
+    /// Further free slots, which raise a limit to `MAX_EXTRA_LIMIT` at most.
+    pub extra_slots: u32,
     /// Slots that a write-back could take now.
     pub available_slots: u32,
+}
+
+impl SlotBudget {
+    fn compute_limit(&self, partner_count: u32) -> u32 {
+        let base_count = (self.reserve_slots + self.borrowed_slots) / partner_count;
+        let extra_count = self.extra_slots / partner_count.max(MIN_EXTRA_DIVISOR);
+        ((self.reserve_slots / partner_count).min(MAX_RESERVE_LIMIT))
+            .max(base_count.min(MAX_BORROWED_LIMIT))
+            .max((base_count + extra_count).min(MAX_EXTRA_LIMIT))
+            .min(self.available_slots / partner_count)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -174,11 +191,7 @@ impl Grantor {
             actions.push(Action::ReleaseInherited(std::mem::take(&mut self.inherited_slots)));
         }
         let partner_count = self.accounts.len().max(1) as u32;
-        let planned_count = (budget.reserve_slots / partner_count).min(MAX_RESERVE_LIMIT).max(
-            ((budget.reserve_slots + budget.borrowed_slots) / partner_count)
-                .min(MAX_BORROWED_LIMIT),
-        );
-        let planned_count = planned_count.min(budget.available_slots / partner_count);
+        let planned_count = budget.compute_limit(partner_count);
         let mut retained_slots = self.count_retained_slots();
         for account in self.accounts.values_mut() {
             let other_slots = retained_slots.saturating_sub(account.issued.retained_slots);
@@ -289,7 +302,8 @@ mod tests {
             available_slots: u32,
         ) -> Vec<(IssuedLimit, PendingLimit)> {
             self.now += MAX_DELAY;
-            let budget = SlotBudget { reserve_slots, borrowed_slots: 0, available_slots };
+            let budget =
+                SlotBudget { reserve_slots, borrowed_slots: 0, extra_slots: 0, available_slots };
             let actions = self.grantor.poll_requests(budget, self.now).0.into_iter();
             Vec::from_iter(actions.filter_map(|action| match action {
                 Action::Send { issued, limit } => Some((issued, limit)),
@@ -302,6 +316,19 @@ mod tests {
             let report = LimitReport { sequence, limit, is_suspended: false, held_count };
             self.grantor.handle_reply(issued, Some(report), self.now);
         }
+    }
+
+    #[test]
+    fn raises_only_limits_below_a_stripe_with_bounded_part_of_extra_slots() {
+        let compute_limit = |borrowed_slots, extra_slots, partner_count| {
+            SlotBudget { reserve_slots: 0, borrowed_slots, extra_slots, available_slots: 10_000 }
+                .compute_limit(partner_count)
+        };
+
+        assert_eq!(compute_limit(160, 320, 32), 15);
+        assert_eq!(compute_limit(320, 640, 32), 20);
+        assert_eq!(compute_limit(160, 320, 4), 40);
+        assert_eq!(compute_limit(16, 32, 2), 10);
     }
 
     #[test]

@@ -39,6 +39,9 @@ use crate::voted_sequences::VoteScope;
 /// empty disk, they borrow no more than the same fraction of the used slots, or else the minimum.
 const BORROWED_DIVISOR: u32 = 4;
 const MIN_BORROWED_SLOTS: u32 = 64;
+/// Limits that are too low for a stripe also borrow this fraction of the slots that are free for new
+/// blocks. Each write beyond a limit takes a second synced round trip.
+const NEW_BLOCK_DIVISOR: u32 = 2;
 /// Time after a recall for which the limits borrow nothing.
 const RECALL_PERIOD: Duration = Duration::from_secs(1);
 /// Time in which the data file grows after a higher limit, which can permit the next one.
@@ -304,15 +307,20 @@ impl PendingLimits {
         let store = &self.replica.store;
         let SpaceUsage { required_slots: used_slots, missing_copy_slots, .. } = store.get_usage();
         let is_recalled = self.recall_time.get().is_some_and(|time| time.elapsed() < RECALL_PERIOD);
-        let slot_limit = if is_recalled { 0 } else { store.get_slot_limit(SpaceClass::Repair) };
-        let free_slots = slot_limit.saturating_sub(used_slots + missing_copy_slots);
-        let borrowed_slots = (free_slots / BORROWED_DIVISOR)
-            .min((used_slots / BORROWED_DIVISOR).max(MIN_BORROWED_SLOTS));
+        let count_free_slots = |class| match is_recalled {
+            true => 0,
+            false => store.get_slot_limit(class).saturating_sub(used_slots + missing_copy_slots),
+        };
+        let max_slots = (used_slots / BORROWED_DIVISOR).max(MIN_BORROWED_SLOTS);
+        let borrowed_slots =
+            (count_free_slots(SpaceClass::Repair) / BORROWED_DIVISOR).min(max_slots);
+        let new_block_slots = count_free_slots(SpaceClass::NewBlock) / NEW_BLOCK_DIVISOR;
         let reserve_slots = store.count_write_back_reserve();
         self.slots_until_review.set((reserve_slots + borrowed_slots).min(used_slots) / 2);
         SlotBudget {
             reserve_slots,
             borrowed_slots,
+            extra_slots: new_block_slots.min(max_slots - borrowed_slots),
             available_slots: store.count_retainable_slots(),
         }
     }
