@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use qblock_client::{ErrorKind, Volume};
 use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::position::StorePositions;
@@ -25,12 +25,15 @@ async fn open_other_volume(cluster: &Cluster) -> Volume {
     open_as(cluster, "second", "other").await
 }
 
+/// Ends with concurrent requests, so that the nodes count as busy also if each write is slow.
 async fn write_pages(volumes: &[&Volume]) {
     for seed in 0..4 {
         for volume in volumes {
             write_data(volume, 0, PAGE, seed).await;
         }
     }
+    let volume = volumes.last().unwrap();
+    join_all((0..4).map(|index| write_data(volume, 2 * index * BLOCK, PAGE, 4))).await;
 }
 
 /// Runs `scenario` with two volumes. The first stripe of the first one is written.
