@@ -25,7 +25,7 @@ pub(super) struct SpaceRefusal {
     /// The node that lacks the space.
     pub node_id: NodeId,
     pub shortage: Shortage,
-    /// For an overwrite, a total of the node that rises as the earlier ones complete.
+    /// For an overwrite, a total of the node that rises as the earlier writes make progress.
     pub freed_slot_total: u64,
     /// Whether it refuses the write whatever the other members reply.
     pub is_veto: bool,
@@ -103,7 +103,7 @@ impl SpaceWait {
         self.timeouts[Prospect::None as usize]
     }
 
-    /// Restarts the timeouts if one of the overwrites that hold the space has completed.
+    /// Restarts the timeouts if one of the writes that hold the space has made progress.
     pub fn record_progress(&mut self, refusal: SpaceRefusal) {
         let SpaceRefusal { prospect, node_id, freed_slot_total, .. } = refusal;
         let known_total = self.freed_slot_totals.entry(node_id).or_insert(freed_slot_total);

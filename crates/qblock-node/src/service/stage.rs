@@ -13,7 +13,7 @@ use qblock_protocol::message::block::{
 use qblock_protocol::message::position::AcceptId;
 use qblock_protocol::timeouts::{FAILING_WRITE_AGE, FULL_SPACE_TIMEOUT};
 use qblock_protocol::{
-    BLOCKS_PER_STRIPE, BlockKey, Content, REPLICA_COUNT, Role, VolumeEntry, guard,
+    BLOCKS_PER_STRIPE, BlockKey, Content, PAGE_BYTES, REPLICA_COUNT, Role, VolumeEntry, guard,
 };
 use qblock_store::{LogSequence, Reservation, SpaceClass, WriteError};
 use tokio::time::Instant;
@@ -112,8 +112,12 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     count_refusals(acceptor, &results);
     drop(credit_slots);
     let credits = session.refill_credits(true, Instant::now());
-    let drops = acceptor.store.get_counters().drops;
-    let freed_slot_total = drops.superseded + drops.unreachable_layer;
+    let counters = acceptor.store.get_counters();
+    // On a slow disk, the writes that hold the slots can take over a minute to free one.
+    let written_count = counters.block_written_bytes / PAGE_BYTES as u64;
+    let freed_slot_total = counters.drops.superseded
+        + counters.drops.unreachable_layer
+        + guard!("space.written-block-is-progress", written_count, else 0);
     let reply = WriteReply { credits, results, is_persisted_only: false, freed_slot_total };
     // The positions of the accepts that follow cover this vote too.
     let scope = guard!(

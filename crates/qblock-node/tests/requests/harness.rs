@@ -11,7 +11,7 @@ use qblock_disk::MemoryDisk;
 use qblock_node::{Node, NodeConfig};
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, Commit, CommitMark, Prepare, Proposal, SlotDemand,
-    Stage, UpdateCredits, VoteHeader,
+    Stage, UpdateCredits, VoteHeader, WriteReply,
 };
 use qblock_protocol::message::control::NodeDescription;
 use qblock_protocol::message::pending_limit::{LimitSuspension, SuspendPendingLimit};
@@ -253,6 +253,15 @@ impl TestCluster {
         proposal: &Proposal,
         demand: SlotDemand,
     ) -> Result<(), BlockError> {
+        self.fetch_stage_reply(index, proposal, demand).await.results[0]
+    }
+
+    pub async fn fetch_stage_reply(
+        &self,
+        index: usize,
+        proposal: &Proposal,
+        demand: SlotDemand,
+    ) -> WriteReply {
         let (credits, proposals) = (UpdateCredits::default(), vec![proposal.without_pages()]);
         let request = Stage {
             header: self.create_header(),
@@ -262,7 +271,7 @@ impl TestCluster {
             age: Duration::ZERO,
             proposals,
         };
-        self.connections[index].call(&request).await.unwrap().unwrap().value.results[0]
+        self.connections[index].call(&request).await.unwrap().unwrap().value
     }
 
     pub async fn send_prepare(

@@ -121,3 +121,19 @@ fn reports_work_in_flight_while_discard_on_full_node_is_pending() {
         assert_eq!(shortage, Shortage::InFlight { needed_slots: 1, settled_slots: 1 });
     });
 }
+
+#[test]
+fn reports_written_block_as_progress_before_it_frees_a_slot() {
+    run_test(32, async |cluster| {
+        let proposal = cluster.create_proposal(100, 1);
+        let fetch_total = async || {
+            cluster.fetch_stage_reply(0, &proposal, SlotDemand::default()).await.freed_slot_total
+        };
+        let initial_total = fetch_total().await;
+
+        cluster.write_blocks(&[0], 0..2, 1).await;
+        sleep(Duration::from_secs(1)).await;
+
+        assert!(fetch_total().await > initial_total);
+    });
+}

@@ -346,7 +346,8 @@ pub struct WriteReply {
     /// Set if the successes are no votes. The node has promised the ballots and made the payloads
     /// durable, and keeps each until its ballot or a higher one commits.
     pub is_persisted_only: bool,
-    /// The slots that overwrites have freed since the node started, in the reply to a [`Stage`].
+    /// The slots that overwrites have freed since the node started, plus the pages of its written blocks,
+    /// in the reply to a [`Stage`]. It rises while other writes make progress.
     pub freed_slot_total: u64,
 }
 
