@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::slice;
 
 use bytes::Bytes;
-use qblock_protocol::BLOCK_BYTES;
+use qblock_protocol::{BLOCK_BYTES, guard};
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -268,7 +268,7 @@ impl VolumeState {
         match self.attempt_edits(stamps, edits, space_limit, attempt).await {
             Err(error) if error.is_interruption() => {
                 // Boxed to keep the future of the common case small.
-                let result = Box::pin(self.repeat_edits(stamps, edits, space_limit)).await;
+                let result = Box::pin(self.repeat_edits(stamps, edits)).await;
                 result.map_err(VolumeError::into_indeterminate)
             }
             result => result,
@@ -280,7 +280,6 @@ impl VolumeState {
         self: &Rc<Self>,
         stamps: &[&RequestStamp],
         edits: &[BlockEdit],
-        space_limit: SpaceLimit,
     ) -> Result<CommittedWrite, VolumeError> {
         let mut edits = edits.to_vec();
         loop {
@@ -291,8 +290,17 @@ impl VolumeState {
             for offset in edits.iter().map(|edit| get_block_offset(edit.block_index)) {
                 self.resolve_indeterminate_writes(&(offset..offset + 1)).await?;
             }
-            match self.attempt_edits(stamps, &edits, space_limit, Attempt::Repeated(&blocks)).await
-            {
+            // The write may be half applied, so it waits for space (R2).
+            let result = loop {
+                let attempt = Attempt::Repeated(&blocks);
+                match self.attempt_edits(stamps, &edits, SpaceLimit::default(), attempt).await {
+                    Err(VolumeError::OutOfSpace { .. })
+                        if !stamps.iter().all(|stamp| stamp.is_abandoned())
+                            && guard!("R2.repetition-awaits-space") => {}
+                    result => break result,
+                }
+            };
+            match result {
                 Err(error) if error.is_interruption() => {}
                 result => return result,
             }
@@ -336,7 +344,9 @@ impl VolumeState {
                 }
                 result => result?,
             };
-            if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
+            if matches!(attempt, Attempt::First { .. })
+                && stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload)
+            {
                 self.check_pool_quota(&stripes).await?;
             }
             if let Attempt::First { parts, .. } = attempt {

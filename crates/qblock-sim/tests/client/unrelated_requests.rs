@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_client::{Volume, VolumeError};
+use qblock_protocol::message::block::Accept;
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
 
 use crate::outages::{FAILED_NODES, count_failed_members, create_outage_options, iter_offsets};
@@ -174,4 +176,35 @@ fn does_not_repeat_interrupted_write_over_later_write() {
 #[test]
 fn completes_interrupted_write_after_later_write_to_other_page_of_its_block() {
     write_block_before_repetition(PAGE).unwrap();
+}
+
+#[test]
+fn completes_interrupted_write_whose_space_is_taken_before_its_repetition() {
+    run_hand_over_scenario(async |cluster, [holder, other], blocked_offset, offset| {
+        let network = cluster.network();
+        let rule = network.add_rule(RuleAction::Drop, |it| it.is_request::<Accept>());
+        let accept = network.wait_for_message(|it| it.is_request::<Accept>());
+        let take_space = async {
+            accept.await;
+            FAILED_NODES.iter().for_each(|name| cluster.pause_process(name));
+            sleep(SECOND).await;
+            network.remove_rule(rule);
+            write_data(other, offset, PAGE, 3).await;
+            FAILED_NODES.iter().for_each(|name| cluster.resume_process(name));
+            let mut reservations = Vec::new();
+            for _ in 0..3000 {
+                for node in cluster.list_running_nodes() {
+                    let slot_count = node.store().count_available_slots(SpaceClass::NewBlock);
+                    reservations
+                        .extend(node.store().reserve(SpaceClass::NewBlock, slot_count).await);
+                }
+                sleep(SECOND / 30).await;
+            }
+        };
+
+        let (data, ()) =
+            join(write_data(holder, blocked_offset + BLOCK, BLOCK, 2), take_space).await;
+
+        assert_content(other, blocked_offset + BLOCK, &data).await;
+    });
 }
