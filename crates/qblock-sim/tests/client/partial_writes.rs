@@ -493,7 +493,8 @@ fn refuses_discard_whose_stripes_after_largest_write_lack_rows() {
             let clone = client.open_volume(&name).await.unwrap();
             let discards = (offset..offset + IMAGE_BYTES).step_by(STRIPE as usize);
             let results = join_all(discards.map(|start| clone.discard(start, STRIPE))).await;
-            if results.iter().any(Result::is_err) {
+            // After a first refusal, the partners can still return granted rows.
+            if results.iter().all(Result::is_err) {
                 break;
             }
         }
