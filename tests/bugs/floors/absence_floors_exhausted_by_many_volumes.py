@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from guest_requests import describe_failure, write_stripes
 from separate_processes import MIB, Cluster, print_progress, run_scenario, wait_until
 
-VOLUME_COUNT, TRIM_BYTES, TIMEOUT_SECONDS = 160, 160 * MIB, 120
+VOLUME_COUNT, TRIM_BYTES, TIMEOUT_SECONDS = 160, 160 * MIB, 60
 
 
 def list_failures():

@@ -16,7 +16,7 @@ from delay_proxy import DelayProxy
 from guest_requests import describe_failure, start_read
 from separate_processes import MIB, Cluster, print_progress, run_scenario
 
-ROUND_TRIP_SECONDS, TIMEOUT_SECONDS, ATTEMPT_COUNT = 0.6, 50, 4
+ROUND_TRIP_SECONDS, TIMEOUT_SECONDS, ATTEMPT_COUNT = 0.6, 25, 8
 
 
 def simulate_power_loss(cluster):

@@ -18,7 +18,7 @@ from disk_faults import delay_calls
 from guest_requests import describe_failure, start_write
 from separate_processes import KIB, MIB, Cluster, print_progress, run_scenario
 
-VOLUME_BYTES, DURATION_SECONDS, TIMEOUT_SECONDS = 8 * MIB, 60, 3
+VOLUME_BYTES, DURATION_SECONDS, TIMEOUT_SECONDS = 8 * MIB, 180, 3
 LIGHT_VOLUME_COUNT = 6
 SYNC_DELAY_MS = 1 if "--control" in sys.argv else 2000
 
