@@ -1,7 +1,7 @@
 # Review of the known ways to lose data or answer wrongly
 
 An independent model-run review went through every such case that 8950e675 had recorded. It had written none of the earlier arguments, and tried to refute those without a review.
-It then built the fixes that were left. Arguments marked **new** are its own, and have had no review. Scripts are in `tests/bugs`; other tests are the simulator's. XF marks an expected failure.
+It then built the fixes that were left. Arguments marked **new** are its own, and had [a second review](#second-review). Scripts are in `tests/bugs`; other tests are the simulator's. XF marks an expected failure.
 
 The rejected attempts are in [one patch](../experiments/stale-writer-switches.patch) for e3f3eff7. `QBLOCK_MUTANT` selects one by the name given below. Each ran once.
 
@@ -95,6 +95,18 @@ But a guest that reconnects beside its own half-open connection, or succeeds a d
 **Through a pending transfer.** [The argument](idle-guests-by-bare-name.md#cases-that-stay) that both guests connect alike had no review. Awaiting the source's disconnection fails with post-copy, and a new ID for each transfer
 is in the definition from which both start. Not refuted at the gateway. Under libvirt, [the hook's token](transfers-without-a-source.md#does-a-guest-follow-the-transfer) tells them apart.
 
+## Second review
+
+Another independent model-run review tried to refute this page's own arguments, by reading. It built nothing.
+
+| Argument | Attempts | Verdict |
+| --- | --- | --- |
+| A member that is restored together with a witness | More witnesses | **Refuted** for one restored witness, from five hosts on. Let a node have four, of which three store a position and three confirm a start. Any two such sets share two, so one restore hides nothing, and one witness may still be down. It stands for any number of restores. The joining node's case was not examined |
+| A wrong `node confirm` | The command adds a loss; the returning member exposes the restore | Not refuted. The first equals `group rebuild`, and the second follows the wrong read |
+| An unwritable `witness` file | A restored directory with and without a reboot | Not refuted. With a reboot it equals a restored machine, and without one the runtime position shows it |
+| A controller that restarts 32 times | It forms a majority with a follower that lacks its entries | Not refuted. That majority has restarted, so the nodes must confirm it. Only the written rule was checked, not its code |
+| Two writers on one gateway | Close the older connection; probe it with keepalives; await its next request | Not refuted. A closed guest reconnects as a rightful one does, a proxy answers the probes, and the overwrite precedes that request |
+
 ## A fix is left to try
 
 | Scenario | Fix | Test |
@@ -102,3 +114,4 @@ is in the definition from which both start. Not refuted at the gateway. Under li
 | Two restored members miss a clone's first write to a block, of which the third has a damaged unchanged page | Fetch that page from the parent's group during the adoption | XF `keeps_unmarked_write_to_clone_with_damaged_unchanged_page_*` |
 | An admitted write waits partly visible after its quota was lowered | [Set its slots aside](lasting-reservations.md#what-remains) | XF `completes_admitted_write_after_quotas_were_lowered` |
 | A large discard waits half applied if a snapshot intervenes and rows run out | [Reserve the rows](bugs/discard-half-applied-with-node-down.md#a-snapshot-during-a-large-discard) | XF `completes_large_discard_if_member_stops_after_its_concurrent_snapshot` |
+| A member is restored together with one witness | [Four witnesses](#second-review). It costs each write with two votes a third witness's sync, and needs five hosts | XF `keeps_write_after_restore_of_member_and_witness` |
