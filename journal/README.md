@@ -10,6 +10,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [block-protocol](block-protocol.md): Where records live, and why each key is a Paxos register.
 - [lessons-from-other-systems](lessons-from-other-systems.md): What other systems do about quorums, garbage and full disks.
 - [unclean-detach](unclean-detach.md): Pending records and absence floors after a writer's death.
+- [floors-in-batches](floors-in-batches.md): Merging and transferring absence floors for many volumes and groups at once (R5, R8).
 - [reserved-epoch](reserved-epoch.md): How a restarted gateway fences its previous process without a leader.
 - [resolution-delay](resolution-delay.md): How long a node waits before it resolves a live writer's record.
 - [partitioned-members](partitioned-members.md): Reads while two members cannot reach each other.
@@ -114,6 +115,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [flow-control](flow-control.md): Windows per volume and per connection.
 - [standing-queues](standing-queues.md): Windows that cost nothing without a standing queue.
 - [waits-behind-slow-members](waits-behind-slow-members.md): The order of third copies and required requests, and a gateway's memory under overload.
+- [needed-slow-member](needed-slow-member.md): Writes that need a slow member after a machine's loss.
 - [silent-members](silent-members.md): A search for requests that wait for a silent member although two others answer.
 - [lagging-member](lagging-member.md): Commit marks and a backlog limit for a lagging member. **Partly replaced:** the backlog limit, by [flow-control](flow-control.md).
 - [write-pacing](write-pacing.md): Sending a large write in consecutive parts. **Replaced** by [flow-control](flow-control.md).
@@ -143,6 +145,9 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [paced-writes](paced-writes.md): Sending large writes in parts, and why that first showed no gain.
 - [third-vote](third-vote.md): How long a write waits for its third vote, and the round that replaces it.
 - [witness-round](witness-round.md): What certificates cost on separate machines, and the wait and witnesses by each host's latency.
+- [packets-per-request](packets-per-request.md): The packets, syncs and wake-ups of one request in a large cluster.
+- [background-work](background-work.md): What a node's periodic tasks and its partners' calls cost.
+- [expansion-order](expansion-order.md): Which pending patches a node expands into whole blocks.
 - [two-vote-latency](two-vote-latency.md): Why a write with two votes needs two syncs in series, and what each costs.
 - [node-footprint](node-footprint.md): CPU time and memory of a lightly loaded node.
 
@@ -160,6 +165,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [scale](scale.md): The first runs with 1,000 nodes and 60 machines.
 - [studio-run](studio-run.md): 600 nodes on 60 machines, against an echo service.
 - [studio-time](studio-time.md): Where the time of the studio run goes, by phase and by machine.
+- [full-size](full-size.md): Why 608 nodes were slower than in 0.2.0, what each change gained, and what stands in the way.
 
 ## Testing
 
@@ -191,3 +197,5 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [review-of-adoption-and-pacing](review-of-adoption-and-pacing.md): Attempts to refute the changes since 8c19da7f, and their changed tests.
 - [review-of-release-test-changes](review-of-release-test-changes.md): The last test changes before 0.3.0.
 - [review-of-0.4-test-changes](review-of-0.4-test-changes.md): Whether each test that 0.4.0 changed is as strict as before.
+- [rank-1-review](rank-1-review.md): Each known way to lose data or answer wrongly, with its test, argument or remaining fix.
+- [review-of-speed-changes](review-of-speed-changes.md): The rules and tests that changed with the work on speed and on the default size.
