@@ -13,7 +13,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from guest_requests import describe_failure, write_stripes
-from separate_processes import MIB, Cluster, print_progress, run_scenario, wait_until
+from repeated_scenario import run_repeatedly
+from separate_processes import MIB, Cluster, print_progress, wait_until
 
 VOLUME_COUNT, TRIM_BYTES, TIMEOUT_SECONDS = 160, 160 * MIB, 60
 
@@ -47,4 +48,4 @@ def list_failures():
         return [f"{failure_count} trims did not succeed within {TIMEOUT_SECONDS} s"] if failure_count else []
 
 
-run_scenario(list_failures)
+run_repeatedly(list_failures, run_count=3)

@@ -4,7 +4,8 @@ Step 1 of "When the cluster is full" in docs/operate.md identifies that volume b
 """
 
 import nbd
-from separate_processes import BLOCK_BYTES, GIB, MIB, Cluster, run_scenario
+from repeated_scenario import run_repeatedly
+from separate_processes import BLOCK_BYTES, GIB, MIB, Cluster
 
 
 def fill_cluster(handle):
@@ -32,4 +33,4 @@ def list_failures():
         return []
 
 
-run_scenario(list_failures)
+run_repeatedly(list_failures)

@@ -49,7 +49,7 @@ mod tests {
             let (mut monitor, now) = (SharingMonitor::default(), Instant::now());
             (0..10u32)
                 .filter(|&index| {
-                    monitor.record_reply(VolumeId::new(index.into()), 1, now + interval * index)
+                    monitor.record_reply(VolumeId::new(index), 1, now + interval * index)
                 })
                 .count()
         };
