@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join;
 use qblock_client::{Volume, VolumeError};
 use qblock_protocol::message::block::Accept;
-use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
 
@@ -181,25 +181,25 @@ fn completes_interrupted_write_after_later_write_to_other_page_of_its_block() {
 #[test]
 fn completes_interrupted_write_whose_space_is_taken_before_its_repetition() {
     run_hand_over_scenario(async |cluster, [holder, other], blocked_offset, offset| {
+        write_data(holder, offset, BLOCK, 1).await;
         let network = cluster.network();
-        let rule = network.add_rule(RuleAction::Drop, |it| it.is_request::<Accept>());
-        let accept = network.wait_for_message(|it| it.is_request::<Accept>());
+        let is_accept = |it: &Message| it.is_from("first") && it.is_request::<Accept>();
+        let rule = network.add_rule(RuleAction::Drop, is_accept);
+        let accept = network.wait_for_message(is_accept);
         let take_space = async {
             accept.await;
+            let mut reservations = Vec::new();
+            for node in cluster.list_running_nodes() {
+                let class = SpaceClass::AdmittedWrite;
+                let slot_count = node.store().count_available_slots(class);
+                reservations.push(node.store().reserve(class, slot_count).await.unwrap());
+            }
             FAILED_NODES.iter().for_each(|name| cluster.pause_process(name));
             sleep(SECOND).await;
-            network.remove_rule(rule);
             write_data(other, offset, PAGE, 3).await;
+            network.remove_rule(rule);
             FAILED_NODES.iter().for_each(|name| cluster.resume_process(name));
-            let mut reservations = Vec::new();
-            for _ in 0..3000 {
-                for node in cluster.list_running_nodes() {
-                    let slot_count = node.store().count_available_slots(SpaceClass::NewBlock);
-                    reservations
-                        .extend(node.store().reserve(SpaceClass::NewBlock, slot_count).await);
-                }
-                sleep(SECOND / 30).await;
-            }
+            sleep(100 * SECOND).await;
         };
 
         let (data, ()) =
