@@ -82,7 +82,8 @@ Few schedules end in such a state, so the expected failure, `growth::balances_sl
 
 Neither goal applies. Every group count is within an eighth of its share, so the 12% margin for data, which belongs to that goal, has no effect.
 The fullest node is 2.3 points above the mean fill and the emptiest 1.2 below, and the goal for the fills needs 10 and 2.
-A possible fix, not tested: also rebalance a node that exceeds its expected fill by a ratio below 20% and by a minimum slot count.
+`finishes_growth_under_load_while_nodes_and_controllers_fail` later met the same gap at twice that fill, with 121 slots against a mean of 100. A node now also rebalances while it is 18% and 2 points above the mean.
+The 2 points leave the bug open below a mean fill of 10%: the state above ends at 62 slots at best.
 
 ## Estimates
 

@@ -15,6 +15,9 @@ pub(super) const OVERFULL_MARGIN: f64 = 0.10;
 /// and by more than `MIN_UNDERFULL_MARGIN`.
 const UNDERFULL_RATIO: f64 = 0.125;
 const MIN_UNDERFULL_MARGIN: f64 = 0.02;
+/// At a low fill, a node also rebalances while it exceeds the mean by this part of the mean, and by more
+/// than `MIN_UNDERFULL_MARGIN`.
+const OVERFULL_RATIO: f64 = 0.18;
 /// Least fraction of its capacity that a node which refuses writes tries to relocate.
 const MIN_RECLAIMED_FRACTION: f64 = 0.005;
 
@@ -162,11 +165,14 @@ pub(super) fn find_rebalance_goal(
 ) -> Option<Goal> {
     let mean_fill = cluster.mean_fill;
     let underfull_margin = (mean_fill * UNDERFULL_RATIO).max(MIN_UNDERFULL_MARGIN);
+    let relative_margin = (mean_fill * OVERFULL_RATIO).max(MIN_UNDERFULL_MARGIN);
     let (expected_fill, max_fill) = if space.get_fill() > mean_fill + OVERFULL_MARGIN {
         (mean_fill + OVERFULL_MARGIN, mean_fill + OVERFULL_MARGIN / 2.0)
     } else if space.get_fill() > mean_fill && cluster.min_fill < mean_fill - underfull_margin {
         // If each sender stopped at the mean, a new node would get one group from each of hundreds.
         (mean_fill * (1.0 - UNDERFULL_RATIO / 2.0), mean_fill - underfull_margin / 2.0)
+    } else if space.get_fill() > mean_fill + relative_margin {
+        (mean_fill + relative_margin, mean_fill + relative_margin / 2.0)
     } else {
         return None;
     };
@@ -237,5 +243,31 @@ impl NodeCondition<'_> {
             goals.push(Goal::for_all_groups(ChangeReason::FailureDomain, max_fill));
         }
         goals
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{LocalSpace, Settings, SpaceSummary, find_rebalance_goal};
+
+    #[test]
+    fn rebalances_node_far_above_low_mean_fill_although_no_node_is_underfull() {
+        let count_excess_slots = |required_slots| {
+            let space = LocalSpace {
+                capacity_slots: 600,
+                required_slots,
+                write_limit: 1.0,
+                repair_limit: 1.0,
+            };
+            let cluster = SpaceSummary {
+                mean_fill: 0.167,
+                min_fill: 0.15,
+                has_free_space: true,
+                missing_copy_bytes: 0,
+            };
+            find_rebalance_goal(space, cluster, &Settings::default())?.excess_slots
+        };
+
+        assert_eq!([117, 121].map(count_excess_slots), [None, Some(3)]);
     }
 }
