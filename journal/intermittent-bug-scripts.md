@@ -42,3 +42,8 @@ Installing the packages beside the build was rejected, since that can replace a 
 Many scripts still sleep in their setup, and some limits are promises that a stalled machine can miss, such as 8 s for a gateway's exit.
 
 After these changes, two runs without the twelve heavy cases had no failure in 358 and 370 cases, and a separate run of the twelve had none.
+
+## A detaching tracer returns `ENOSYS`
+
+`controller_exits_on_disk_fault.py --unreadable` failed once: the controller exited with `ENOSYS` just after it had discarded its database. strace injects an error by replacing the call's number, and
+the script ended strace at that moment, presumably within a call. It now detaches during the controller's pause between two attempts. Six further runs passed, which cannot show that so rare a race is gone.

@@ -70,6 +70,8 @@ def inject_fault(cluster):
         tracers = [restart_with_errors(cluster, NAME)]
         path = cluster.get_path(NAME, "data", "raft.redb.discarded")
         assert wait_until(lambda: os.path.exists(path) or cluster.processes[NAME].poll(), 60, 0.02)
+        # A call that strace leaves during its injection returns ENOSYS, so it must detach between two attempts.
+        wait_until(lambda: "retrying" in cluster.read_log(NAME).partition("discarding the database")[2], 10, 0.02)
     elif "--unwritable" in sys.argv:
         tracers = [restart_with_errors(cluster, NAME, "pwrite64")]
         assert wait_until(lambda: "Input/output error" in cluster.read_log(NAME), 60)
