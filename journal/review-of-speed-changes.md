@@ -3,6 +3,8 @@
 An independent model-run review read the changes from a40134b7 to 8d41c442, of which it had written none. It built and ran nothing, so every verdict is by reading.
 It left out the benchmarks, the experiments, and the planner's choice of receivers. It found no lost data and no wrong answer.
 
+The interruption of multi-attach writes was [undone](bugs/request-waits-for-other-group.md) after this review. The two bug cases that ran only once are repeated again.
+
 ## Rules
 
 | Change | Attempts | Verdict |

@@ -14,7 +14,9 @@ Two barriers covered the whole volume. A large discard waited for all earlier wr
 
 A large discard waits only for the earlier requests that overlap it. One at a time still lists blocks, but during an outage each gives up that lock after 100 ms.
 
-After 2 s, a hand-over interrupts the writes that have no majority, and no longer waits for the end of a large discard. An interrupted write waits for its group without the attach epoch.
+## The hand-over, which is still open
+
+This attempt is `experiments/interrupted-writes.patch`. After 2 s, a hand-over interrupts the writes that have no majority, and no longer waits for the end of a large discard. An interrupted write waits for its group without the attach epoch.
 If it has sent an accept, the epoch ends uncleanly, so the next stable read decides whether it took effect (R5). The write is then repeated under a new epoch, unless that could apply it twice:
 
 | The block's record | Result |
@@ -31,7 +33,10 @@ A gateway that knows of the outage sends no accept and takes no epoch for such a
 | Always repeat the write | A reader could see it, then another guest's write, and then it again |
 | Fail whenever another client has written the block | Cluster filesystems write different sectors of one block |
 
-## Cost
+**It was merged, and then undone.** Two of the simulator's fixed schedules (378 and 1000000076) got its `EIO` after outages of 5 and 7 s, which the write had survived before. No promise allows that.
+A reviewer also found that the repetition failed half applied on a full cluster. The patch has a fix for that, whose test does not fail without it. An attempt that keeps other writers off the interrupted blocks has not been made.
+
+The attempt's costs:
 
 - An interrupted write fails before its 60 s if another gateway writes the same bytes first, or the same block while no member has kept the accept.
 - After an unclean end, each hand-over waits up to 2 s for the fence's push while the outage lasts.
@@ -39,4 +44,4 @@ A gateway that knows of the outage sends no accept and takes no epoch for such a
 
 ## Test
 
-`sim/client unrelated_requests::`, and `tests/bugs/stalls/request_waits_for_other_group.py` with and without `--multi-attach`.
+`sim/client unrelated_requests::`, and `tests/bugs/stalls/request_waits_for_other_group.py`. Its `--multi-attach` case is an expected failure.

@@ -259,15 +259,16 @@ impl VolumeState {
         lane.start_request(cost.work_bytes, &position.range)
     }
 
-    /// Reads, and the plans of writes, can fall through to each ancestor.
-    pub fn is_chain_unavailable(&self, stripe_index: StripeIndex) -> bool {
-        let mut readers = Reader::new(&self.context, self.volume_id, ReadTarget::Head).iter_chain();
-        readers.any(|it| self.context.cluster.is_stripe_unavailable(it.volume_id, stripe_index))
-    }
-
     async fn wait_for_capacity(&self, lane: &Lane) {
         let cluster = &self.context.cluster;
-        let is_unavailable = |index| self.is_chain_unavailable(StripeIndex::new(index));
+        // Reads, and the plans of writes, can fall through to each ancestor.
+        let is_unavailable = |index| {
+            let mut readers =
+                Reader::new(&self.context, self.volume_id, ReadTarget::Head).iter_chain();
+            readers.any(|reader| {
+                cluster.is_stripe_unavailable(reader.volume_id, StripeIndex::new(index))
+            })
+        };
         loop {
             if !lane.has_capacity() && cluster.has_outage() {
                 lane.started.borrow_mut().discount_blocked_requests(is_unavailable);

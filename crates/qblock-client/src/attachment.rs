@@ -28,9 +28,6 @@ const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time after a failed drain in which the controllers' repeated request is refused without another.
 pub(crate) const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(3);
-/// Time for which the hand-over of a multi-attach volume waits for the writes that have no majority.
-const INTERRUPTION_DELAY: Duration = Duration::from_secs(2);
-const INTERRUPTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// No holder reaches this sequence.
 const FIRST_COPY_SEQUENCE: u64 = 1 << 48;
 
@@ -39,10 +36,7 @@ pub(crate) struct Attachment {
     /// The head layer, which is the same throughout an attach epoch.
     pub layer_id: LayerId,
     pub has_parent: bool,
-    pub is_multi_attach: bool,
     last_sequence: Cell<u64>,
-    /// Set while a hand-over drains the writes, to the time from which those without a majority end.
-    interruption_time: Cell<Option<Instant>>,
 }
 
 impl Attachment {
@@ -51,26 +45,8 @@ impl Attachment {
     /// All copies in one epoch get the same version, as they have the same content. With versions of
     /// their own, one of two flattens could replace a committed version by a lower one.
     pub fn for_copy(epoch: AttachEpoch) -> Self {
-        Self {
-            epoch,
-            layer_id: LayerId::ZERO,
-            has_parent: true,
-            is_multi_attach: false,
-            last_sequence: Cell::new(FIRST_COPY_SEQUENCE),
-            interruption_time: Cell::new(None),
-        }
-    }
-
-    /// Returns whether the writes without a majority must stop using this attachment.
-    pub fn is_interrupting(&self) -> bool {
-        self.interruption_time.get().is_some_and(|time| time <= Instant::now())
-    }
-
-    /// Completes once [`Self::is_interrupting`] and `is_blocked` hold.
-    pub async fn wait_for_interruption(&self, is_blocked: impl Fn() -> bool) {
-        while !(self.is_interrupting() && is_blocked()) {
-            sleep(INTERRUPTION_CHECK_INTERVAL).await;
-        }
+        let last_sequence = Cell::new(FIRST_COPY_SEQUENCE);
+        Self { epoch, layer_id: LayerId::ZERO, has_parent: true, last_sequence }
     }
 
     pub fn allocate_version(&self) -> Version {
@@ -395,9 +371,7 @@ impl VolumeState {
                 epoch: entry.attach_epoch,
                 layer_id: entry.head_layer_id,
                 has_parent: entry.parent.is_some(),
-                is_multi_attach: entry.is_multi_attach,
                 last_sequence: Cell::new(0),
-                interruption_time: Cell::new(None),
             })));
         }
     }
@@ -489,45 +463,24 @@ impl VolumeState {
         let deadline = drain_deadline.get().filter(|&deadline| now < deadline + DRAIN_RETRY_DELAY);
         let deadline = deadline.unwrap_or(now + DRAIN_TIMEOUT);
         drain_deadline.set(Some(deadline));
-        let shared_attachment = self.attachment.get_latest().filter(|latest| {
-            latest.is_multi_attach
-                && mode == DetachMode::HandOver
-                && guard!("stall.hand-over-interrupts-write")
-        });
-        let set_interruption_time =
-            |time| shared_attachment.iter().for_each(|it| it.interruption_time.set(time));
-        set_interruption_time(Some(deadline - DRAIN_TIMEOUT + INTERRUPTION_DELAY));
-        let is_discard_blocked =
-            || !self.attachment.divided_discards.is_empty() && self.context.cluster.has_outage();
+        let divided_discards = &self.attachment.divided_discards;
         let acquire_lock = async {
-            match &shared_attachment {
-                _ if mode == DetachMode::RenewUncleanly => {}
-                None => return self.lock_between_discards().await,
-                Some(attachment) => tokio::select! {
-                    biased;
-                    guard = self.lock_between_discards() => return guard,
-                    () = attachment.wait_for_interruption(is_discard_blocked) => {}
-                },
+            if mode == DetachMode::RenewUncleanly {
+                return drain_lock.write().await;
             }
-            drain_lock.write().await
+            let _gate_guard = self.attachment.discard_gate.lock().await;
+            loop {
+                divided_discards.wait_for_earlier_operations().await;
+                let guard = drain_lock.write().await;
+                if divided_discards.is_empty() {
+                    return guard;
+                }
+            }
         };
-        let result = timeout_at(deadline, acquire_lock).await;
-        set_interruption_time(None);
-        let guard = result.map_err(|_| VolumeError::DrainTimedOut { timeout: DRAIN_TIMEOUT })?;
+        let guard = (timeout_at(deadline, acquire_lock).await)
+            .map_err(|_| VolumeError::DrainTimedOut { timeout: DRAIN_TIMEOUT })?;
         drain_deadline.take();
         Ok(guard)
-    }
-
-    async fn lock_between_discards(&self) -> RwLockWriteGuard<'_, ()> {
-        let AttachmentState { drain_lock, divided_discards, discard_gate, .. } = &self.attachment;
-        let _gate_guard = discard_gate.lock().await;
-        loop {
-            divided_discards.wait_for_earlier_operations().await;
-            let guard = drain_lock.write().await;
-            if divided_discards.is_empty() {
-                return guard;
-            }
-        }
     }
 
     /// Returns whether a divided discard has made progress during the drain that has just timed out.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::block::Shortage;
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{AttachEpoch, BlockIndex, InvalidAttachmentId};
+use qblock_protocol::{AttachEpoch, InvalidAttachmentId};
 use qblock_quorum::{CallError, ControllersUnavailable, QuorumError};
 
 use crate::MAX_REQUEST_BYTES;
@@ -81,12 +81,6 @@ pub enum VolumeError {
     LeaderUnconfirmed,
     #[error("the attachment with attach_epoch={attach_epoch} was taken over or detached by force")]
     Fenced { attach_epoch: AttachEpoch },
-    #[error("the attachment was handed over while a group of the write had no majority")]
-    Interrupted,
-    #[error(
-        "another client wrote to block_index={block_index} while this write waited for its group"
-    )]
-    ConcurrentWrite { block_index: BlockIndex },
     #[error(transparent)]
     Refused(#[from] ControlError),
     #[error(transparent)]
@@ -145,10 +139,6 @@ impl VolumeError {
 
     pub fn is_indeterminate(&self) -> bool {
         matches!(self, Self::Indeterminate(_))
-    }
-
-    pub(crate) fn is_interruption(&self) -> bool {
-        matches!(self, Self::Indeterminate(cause) if matches!(**cause, Self::Interrupted))
     }
 
     pub(crate) fn into_indeterminate(self) -> Self {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::slice;
 
 use bytes::Bytes;
-use qblock_protocol::{BLOCK_BYTES, guard};
+use qblock_protocol::BLOCK_BYTES;
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -15,7 +15,6 @@ use tokio::task::spawn_local;
 use super::discard_parts::DiscardParts;
 use super::edit::{BlockEdit, collect_edits};
 use super::flow::split_stripes;
-use super::interruption::InterruptedBlocks;
 use super::pacing::{BlockLocks, split_into_parts};
 use super::plan::BlockWrite;
 use super::queue::Batch;
@@ -23,7 +22,7 @@ use super::retry_loop::PlannedWrite;
 use super::space_retry::SpaceLimit;
 use super::third_member::CommittedWrite;
 use crate::admission::RequestCost;
-use crate::block_range::{get_block_offset, get_touched_indexes};
+use crate::block_range::get_touched_indexes;
 use crate::volume_state::VolumeState;
 use crate::{ErrorKind, RequestStamp, VolumeError};
 
@@ -35,16 +34,6 @@ pub(crate) struct WriteRequest {
     is_paced: bool,
     /// Set while the request waits for its blocks, or runs in a batch that has waited.
     result_sender: Option<oneshot::Sender<Result<(), VolumeError>>>,
-}
-
-#[derive(Clone, Copy)]
-enum Attempt<'a> {
-    First {
-        parts: &'a RefCell<DiscardParts>,
-        paced_locks: Option<&'a BlockLocks>,
-    },
-    /// Follows an interruption by a hand-over.
-    Repeated(&'a InterruptedBlocks),
 }
 
 impl WriteRequest {
@@ -64,8 +53,7 @@ impl VolumeState {
         range: Range<u64>,
         data: Option<Bytes>,
     ) -> Result<(), VolumeError> {
-        // An interrupted write must have sent all its blocks, and still hold their locks.
-        let is_paced = data.is_some() && self.select_pacing(&range) && !self.is_multi_attach();
+        let is_paced = data.is_some() && self.select_pacing(&range);
         let request = WriteRequest { stamp, range, data, is_paced, result_sender: None };
         let write = Box::pin(Rc::clone(self).run_request(cost, request));
         self.context.write_runner.run_to_completion(write).await
@@ -264,78 +252,9 @@ impl VolumeState {
         parts: &RefCell<DiscardParts>,
         paced_locks: Option<&BlockLocks>,
     ) -> Result<CommittedWrite, VolumeError> {
-        let attempt = Attempt::First { parts, paced_locks };
-        match self.attempt_edits(stamps, edits, space_limit, attempt).await {
-            Err(error) if error.is_interruption() => {
-                // Boxed to keep the future of the common case small.
-                let result = Box::pin(self.repeat_edits(stamps, edits)).await;
-                result.map_err(VolumeError::into_indeterminate)
-            }
-            result => result,
-        }
-    }
-
-    /// Writes those of `edits` that a hand-over has just interrupted.
-    async fn repeat_edits(
-        self: &Rc<Self>,
-        stamps: &[&RequestStamp],
-        edits: &[BlockEdit],
-    ) -> Result<CommittedWrite, VolumeError> {
-        let mut edits = edits.to_vec();
-        loop {
-            let blocks = self.list_interrupted_blocks(&edits)?;
-            edits.retain(|edit| blocks.contains_key(&edit.block_index));
-            self.wait_for_edited_groups(stamps, &edits).await?;
-            // The hand-over may have failed, and the attach epoch continued.
-            for offset in edits.iter().map(|edit| get_block_offset(edit.block_index)) {
-                self.resolve_indeterminate_writes(&(offset..offset + 1)).await?;
-            }
-            // The write may be half applied, so it waits for space (R2).
-            let result = loop {
-                let attempt = Attempt::Repeated(&blocks);
-                match self.attempt_edits(stamps, &edits, SpaceLimit::default(), attempt).await {
-                    Err(VolumeError::OutOfSpace { .. })
-                        if !stamps.iter().all(|stamp| stamp.is_abandoned())
-                            && guard!("R2.repetition-awaits-space") => {}
-                    result => break result,
-                }
-            };
-            match result {
-                Err(error) if error.is_interruption() => {}
-                result => return result,
-            }
-        }
-    }
-
-    async fn attempt_edits(
-        self: &Rc<Self>,
-        stamps: &[&RequestStamp],
-        edits: &[BlockEdit],
-        space_limit: SpaceLimit,
-        attempt: Attempt<'_>,
-    ) -> Result<CommittedWrite, VolumeError> {
-        let paced_locks = match attempt {
-            Attempt::First { paced_locks, .. } => paced_locks,
-            Attempt::Repeated(_) => None,
-        };
         let plan_write = async |needs_all_bases| {
-            if self.context.cluster.has_outage() && self.is_multi_attach() {
-                Box::pin(self.wait_for_edited_groups(stamps, edits)).await?;
-            }
             let (attachment, drain_guard) = self.acquire_attachment(stamps).await?;
-            let plan_stripes = async {
-                if let Attempt::Repeated(blocks) = attempt {
-                    Box::pin(self.check_repetition(edits, blocks)).await?;
-                }
-                self.plan_stripes(&attachment, edits, needs_all_bases).await
-            };
-            let result = tokio::select! {
-                biased;
-                result = plan_stripes => result,
-                error = async { Box::pin(self.wait_for_plan_interruption(&attachment, edits)).await },
-                    if attachment.is_multi_attach => Err(error),
-            };
-            let mut stripes = match result {
+            let mut stripes = match self.plan_stripes(&attachment, edits, needs_all_bases).await {
                 Err(VolumeError::Quorum(error @ QuorumError::UncomparedReboot { .. })) => {
                     drop(drain_guard);
                     // Boxed to keep the future of the common case small.
@@ -344,14 +263,10 @@ impl VolumeState {
                 }
                 result => result?,
             };
-            if matches!(attempt, Attempt::First { .. })
-                && stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload)
-            {
+            if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
                 self.check_pool_quota(&stripes).await?;
             }
-            if let Attempt::First { parts, .. } = attempt {
-                self.limit_discard(parts, &mut stripes, needs_all_bases).await;
-            }
+            self.limit_discard(parts, &mut stripes, needs_all_bases).await;
             if paced_locks.is_some() {
                 split_into_parts(&self.context.cluster, &mut stripes);
             }

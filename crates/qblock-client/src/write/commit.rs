@@ -1,7 +1,5 @@
 //! What follows the accepts of a round: commit marks, or another round for the rest.
 
-use std::rc::Rc;
-
 use qblock_protocol::message::block::{BlockError, CommitMark, Proposal};
 use qblock_protocol::{Content, REPLICA_COUNT, RecordKind};
 use qblock_quorum::QuorumError;
@@ -90,12 +88,8 @@ impl Round {
     ///
     /// After a reader's higher promise or a voter's restart, a block keeps its version and takes the
     /// ballot of the next sequence, which is above every round of an earlier one.
-    pub fn restart_accepts(&mut self, attachment: &Rc<Attachment>) -> Result<(), VolumeError> {
+    pub fn restart_accepts(&mut self, attachment: &Attachment) -> Result<(), VolumeError> {
         self.record_commits();
-        if self.is_interrupted() {
-            self.record_interruption();
-            return Err(VolumeError::Interrupted);
-        }
         // A record in a higher layer has hidden a block that a flatten copies. That is permanent.
         if let Some((error @ QuorumError::Refused { source: BlockError::Unreachable, .. }, _)) =
             self.find_error()

@@ -10,7 +10,6 @@ use crate::block_range::{
     get_block_offset, get_covered_pages, get_packed_offset, get_touched_pages, split_into_blocks,
 };
 
-#[derive(Clone)]
 pub(super) struct BlockEdit {
     pub block_index: BlockIndex,
     /// Pages in which any byte is written.
@@ -23,7 +22,6 @@ pub(super) struct BlockEdit {
     parts: SmallVec<[Part; 1]>,
 }
 
-#[derive(Clone)]
 struct Part {
     /// Byte range within the block.
     range: Range<usize>,

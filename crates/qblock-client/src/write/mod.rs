@@ -13,7 +13,6 @@ mod exclusive_blocks;
 mod flatten;
 mod flow;
 mod indeterminate;
-mod interruption;
 mod node_space;
 mod outage;
 mod pacing;

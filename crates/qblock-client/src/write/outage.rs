@@ -46,9 +46,6 @@ impl Round {
         if self.is_complete() {
             return cluster.record_quorum(group_id);
         }
-        if self.is_interrupted() {
-            return self.record_interruption();
-        }
         let errors = self.voters.iter().filter_map(|voter| match &voter.status {
             VoterStatus::Failed(error) => Some(error),
             _ => None,

@@ -23,7 +23,6 @@ use crate::context::ClientContext;
 
 pub(super) struct Round {
     pub context: Rc<ClientContext>,
-    pub attachment: Rc<Attachment>,
     pub header: VoteHeader,
     pub group: GroupEntry,
     pub blocks: StripeWrite,
@@ -101,7 +100,7 @@ pub(super) enum Health {
     Stalled,
     /// A new round.
     Failed,
-    /// A new round, which can start at once under newer epochs, or follows a hand-over.
+    /// A new round, which can start at once under newer epochs.
     Outdated,
 }
 
@@ -181,7 +180,7 @@ impl Round {
     /// Connects to the current voters and spends their credits for `blocks`. Sends nothing yet.
     pub fn new(
         context: &Rc<ClientContext>,
-        attachment: &Rc<Attachment>,
+        attachment: &Attachment,
         blocks: StripeWrite,
         is_retry: bool,
     ) -> Result<Self, VolumeError> {
@@ -224,7 +223,6 @@ impl Round {
             .fold(0, |mask, (index, _)| mask | 1 << index);
         Ok(Self {
             context: Rc::clone(context),
-            attachment: Rc::clone(attachment),
             votes: Votes::new(&context.cluster, header),
             certification: Certification::default(),
             start_time: Instant::now(),
@@ -507,9 +505,6 @@ impl Round {
 
     /// Returns the health of an incomplete round.
     pub fn get_health(&self) -> Health {
-        if self.is_interrupted() {
-            return Health::Outdated;
-        }
         let is_current = self.is_current();
         match self.find_error() {
             None if is_current => Health::Waiting,

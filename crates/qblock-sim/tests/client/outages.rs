@@ -23,7 +23,7 @@ const REQUEST_COUNT: usize = 40;
 /// With silent members, one call timeout each in the queue, the first attempt and the last one.
 const TIMEOUT_MARGIN: Duration = Duration::from_secs(15);
 
-pub fn create_outage_options() -> ClusterOptions {
+fn create_outage_options() -> ClusterOptions {
     ClusterOptions { request_timeout: TIMEOUT, group_count: 64, ..create_options(&[1200; 5]) }
 }
 
