@@ -49,7 +49,7 @@ The fifth and sixth rows had a second round, in which the host withheld its CPUs
 
 - **Wrong guess: the loss came from running several clusters at once.** The third and fourth rows refute that. The script now runs one at a time anyway, because three exceed [the host's cache](node-size-and-host-cache.md).
 - The same build ranges from 0.74 to 0.99 in one job, so these short jobs cannot establish a difference of a tenth.
-- The two costs that a switch isolates are the third vote, 1 to 17% here, and [the short first writes](first-writes.md). Without those, an import reached 823 and 765 MB/s instead of 631 and 597.
+- The two costs that a switch isolates are the third vote, up to 17% here, and [the short first writes](first-writes.md). Without those, an import reached 823 and 765 MB/s instead of 631 and 597.
   Larger growth steps and fixed windows of 16 MiB no longer change it (598 to 651).
 
 ## Targets
@@ -58,8 +58,8 @@ The fifth and sixth rows had a second round, in which the host withheld its CPUs
 | --- | --- | --- | --- |
 | Main figure | 1.5x | **1.18x** | 351 MB/s would be three quarters of saturation. The five short steps of 0.4.0 from 344 to 371 MB/s had a p99 of 5.8 to 10.2 ms. Six nodes share one disk, which is never idle |
 | p99 of larger writes at 200 MB/s | 30 ms | 23.4 | |
-| Closed loop at depth 32 | No less than a fixed rate | 401 MB/s, 1.30x | Met against the 349 MB/s that earlier builds sustained; that was not measured again. It is 0.91 of the rate at depth 2, presumably because of [the pending limits](expansion-order.md#kept-large-patches-first) |
-| CPU time at 200 MB/s | 0.65x | **0.99x** | Over half of it is the kernel's. In a profile, no function of ours exceeded 1.2% of its threads' time, while releasing spin locks, presumably in wake-ups, took 14% |
+| Closed loop at depth 32 | No less than a fixed rate | 401 MB/s, 1.30x | Met against the 349 MB/s that earlier builds sustained with a similar workload; that was not measured again. It is 0.91 of the rate at depth 2, presumably because of [the pending limits](expansion-order.md#kept-large-patches-first) |
+| CPU time at 200 MB/s | 0.65x | **0.99x** | Over half of it is the kernel's. In a profile of an overloaded run, no function of ours exceeded 1.2% of its threads' time, while releasing spin locks, presumably in wake-ups, took 14% |
 | 4 KiB write at depth 1 | 1.1x | **0.91x** | The reply [waits for the third vote](depth-one.md#the-stages). 0.2.0's runs range from 1,727 to 2,286 IOPS, and three earlier series gave 0.94, 1.01 and 1.17 |
 | 64 KiB write at depth 1 | 1.6x | **1.49x** | The same. Three earlier series gave 1.28, 1.46 and 1.56 |
 | 4 KiB random write | 1.3x | **0.98x** | The device's requests, [mostly for write-back](closed-loop-writes.md#what-stands-in-the-way), and the third vote |
@@ -68,7 +68,7 @@ The fifth and sixth rows had a second round, in which the host withheld its CPUs
 | Render cache; import | No slower | **0.94x**; 0.99x | See above. The ranges overlap |
 | Light volumes beside a bulk writer | 3.6 ms; 45% | **4.0 and 4.5 ms**; 62% | Not examined. The target is from another workload, and the earlier build had 3.9 to 9.6 ms in this one |
 | Longest write with one node paused | 16 to 18 ms | **46 to 58** | Not examined. That target is from another workload too; this one takes 32 ms while healthy, and took 57 and 58 before |
-| One node slow and one silent | 200 ms | **215 to 356** | A write then [needs the slow node](waits-behind-slow-members.md), which pauses for 180 ms at a time |
+| One node slow and one silent | 200 ms | **215 to 356** | Not traced. Presumably a write then [needs the slow node](waits-behind-slow-members.md), which pauses for 180 ms at a time |
 | Fill at the first `ENOSPC` | 92% | 92.8% | |
 
 Not measured: nodes of 2 GiB, 94% full, `excess-load`, and Ceph.
