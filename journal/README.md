@@ -157,6 +157,7 @@ The files in [bugs/](bugs) describe single bugs, and are not listed. [The known 
 - [results-of-0.1](results-of-0.1.md): Release 0.1.0 against its targets and Ceph.
 - [results-of-0.2](results-of-0.2.md): Release 0.2.0 against 0.1.0.
 - [results-of-0.3](results-of-0.3.md): Release 0.3.0 against 0.2.0 and Ceph.
+- [results-of-0.4](results-of-0.4.md): Release 0.4.0 on one machine, and the obstacle for each target.
 - [cost-of-fixes](cost-of-fixes.md): What the witness file's sync before each vote and the gateways' witness tables cost. **Partly replaced:** both mechanisms, by [certificates](certificates.md).
 - [cost-of-certificates](cost-of-certificates.md): Latency, CPU time and disk requests with certificates, against 0.2.0.
 - [node-size-and-host-cache](node-size-and-host-cache.md): Why the benchmark's nodes have 1 GiB, when the host's cache stalls the disk, and the main figure against 0.2.0 at that size.
